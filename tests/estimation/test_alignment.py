@@ -191,3 +191,12 @@ def test_the_interval_of_a_step_does_not_shrink_as_it_ages():
     for as_of_us in (111_000_000, 122_000_000):
         (step,) = list_steps(tables, as_of_us)
         assert (as_of_us - step["start_age_us"], as_of_us - step["end_age_us"]) == (100_000_000, 110_000_000)
+
+
+def test_a_reported_setting_is_aligned_in_a_region_that_is_smaller_than_the_grid():
+    space = InstanceSpace(
+        ("generator_trip_reported",), networks=("case118",), timings=("scan",), area_counts=(6,), sensor_densities=(5,)
+    )
+    result = run_seed(space, PipelineOptions(100.0, keeps_entries=True), 0)
+    assert result.exception == ""
+    assert result.durations_s["false_value"] <= 1.0

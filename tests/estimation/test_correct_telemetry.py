@@ -9,6 +9,7 @@ from tests.estimation.timeline import (
     Timeline,
     create_chain_system,
     create_ring_system,
+    import_tables,
     list_flow_sensors,
 )
 
@@ -125,4 +126,29 @@ def test_a_scan_that_lags_a_reported_operation_leaves_no_false_value(positions):
         timeline.filters.clear()
         timeline.advance(1)
     timeline.advance(5.5)
+    assert list_false_values(timeline) == []
+
+
+@pytest.mark.parametrize("is_cut_off", [False, True])
+def test_a_loss_that_the_slack_alone_takes_up_leaves_no_false_value(is_cut_off):
+    units = (1, 0, 200), (4, 80, 90), (3, 20, 900)  # The bus, the output and the capacity of each.
+    generators = [(bus, p_mw, 0, 900, -900, 1, 100, 1, max_p_mw, 0) for bus, p_mw, max_p_mw in units]
+    rows = ["generator,g4,generator_status,2,,,on_change,,"]
+    for bus in range(1, 5):
+        for kind, sigma in (("voltage_pu", 0.002), ("p_injection_mw", 0.4), ("q_injection_mvar", 0.4)):
+            rows.append(f"{kind}{bus},g{bus},{kind},{bus},,{sigma},periodic,10,")
+    for branch, (bus, *_) in enumerate(units, 1):
+        for end_bus, side in ((2, "from"), (bus, "to")):
+            rows.append(f"p{branch}{side},g{end_bus},p_flow_mw,{branch},{side},0.4,periodic,10,")
+            rows.append(f"cb{branch}{side},g{end_bus},breaker,{branch},{side},,on_change,,")
+    lines = [(2, bus, 0.002, 0.02, 0, 0) for bus, *_ in units]
+    timeline = Timeline(import_tables({1: (0, 0), 2: (150, 10), 3: (0, 0), 4: (0, 0)}, generators, lines, rows, 1))
+    timeline.advance(1)
+    if is_cut_off:
+        timeline.switch_branch(2, False)
+    else:
+        timeline.change_setting("generator", 0)
+    timeline.advance(0.5)
+    timeline.scan_gateway(4)
+    timeline.advance(6.5)
     assert list_false_values(timeline) == []

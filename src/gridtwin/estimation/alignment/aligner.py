@@ -72,10 +72,12 @@ def _create_setting_event(
     model: Sensitivities, change: RecordArray, ends: RecordArray, may_be_closed: BoolArray, as_of_us: int
 ) -> SettingEvent:
     start_us, end_us = as_of_us - int(change["start_age_us"]), as_of_us - int(change["end_age_us"])
+    nodes = np.full(int(change["kind"] == SettingKind.GENERATOR_STATUS), int(change["index"]))
     return SettingEvent(
         (int(change["kind"]), int(change["index"]), end_us),
         (min(start_us, end_us) - EVENT_SPREAD_US, end_us + parameters.CLOCK_TOLERANCE_US),
         *model.predict_setting_effects(change, ends, may_be_closed),
+        model.create_dispatch_patterns(nodes, np.full(len(nodes), abs(change["change"].real) + change["sigmas"][0])),
     )
 
 

@@ -76,6 +76,8 @@ class SettingEvent(NamedTuple):
     effects: FloatArray
     variances: FloatArray
     """Of the effects, from the error of the change's size."""
+    dispatch_patterns: RecordArray
+    """Those of `Sensitivities.create_dispatch_patterns`."""
 
 
 @dataclass(frozen=True)
@@ -129,6 +131,10 @@ def _compute_shares(scores: FloatArray) -> FloatArray:
     ties = np.flatnonzero(shares > 1 - 1e-6)
     shares[ties[len(ties) // 2]] += 1e-5
     return np.asarray(shares / shares.sum())
+
+
+def _create_reported_candidate(patterns: RecordArray) -> Candidates:
+    return Candidates(patterns, np.ones(1), np.array([-parameters.OPERATION_GAIN]), np.array([-1]))
 
 
 class EventFit:
@@ -195,8 +201,7 @@ class EventFit:
             {branch for item in others if item.time_us > operation.time_us for branch in item.branches},
         )
         sizes = np.concatenate([operation.sizes, np.full(len(coupled), operation.sizes.max())])
-        patterns = self._model.combine_branches(operation.branches + coupled, sizes)
-        return Candidates(patterns, np.ones(1), np.array([-parameters.OPERATION_GAIN]), np.array([-1]))
+        return _create_reported_candidate(self._model.combine_branches(operation.branches + coupled, sizes))
 
     def _get_prior_variances(self, operation: Operation) -> FloatArray:
         if operation.key not in self._prior_variances:
@@ -243,8 +248,18 @@ class EventFit:
         if probability >= parameters.MIN_PROBABILITY:
             apply_event(rows, self._steps, effects, times_us, _compute_shares(scores), 0, probability)
             self._widen_undated_readings(effects, setting.window_us, 0)
+            if setting.dispatch_patterns.size:
+                self._apply_dispatch(setting, times_us, _compute_shares(scores))
         if is_new:
             self.is_surprising |= effects[0] ** 2 + effects[1] > rows["absence"]["threshold"] ** 2
+
+    def _apply_dispatch(self, setting: SettingEvent, times_us: Int64Array, time_shares: FloatArray) -> None:
+        """Fit the slack's share of a generator's change to what the predicted effects leave of the steps."""
+        with self._widen_observations(setting):
+            # A reading without a step shows that the sum of both effects is small, not the fitted one.
+            self._rows["absence"]["variance"] += setting.effects**2 + setting.variances
+            event = self._fit_event(_create_reported_candidate(setting.dispatch_patterns), setting.window_us, -1)
+        apply_event(self._rows, self._steps, event.effects, times_us, time_shares, 0, event.probability)
 
     def _widen_shared_variances(self, variances: FloatArray, time_us: int) -> FloatArray:
         """All readings from before a reported change share the error of its size, so their number must not hide it."""

@@ -16,6 +16,7 @@ from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, Int
 from gridtwin.estimation.alignment import likelihood, parameters
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.region import Region, RegionBuilder
+from gridtwin.estimation.parameters import RIVAL_SIGMAS
 from gridtwin.model.grid import Generators
 from gridtwin.model.state import SettingKind
 
@@ -102,7 +103,7 @@ class Surroundings:
         generators = grid.generators
         capacities_mw = compute_regulating_capacities(generators) * generators.is_in_service
         self._model_capacities_mw = np.bincount(bus_node[generators.bus_index], capacities_mw, self.node_count)
-        self._slack_nodes = bus_node[grid.buses.is_slack]
+        self.slack_nodes = bus_node[grid.buses.is_slack]
         self.capacity_shares: FloatArray
         self.set_capacity_changes(np.zeros(region.bus_count))
         self.has_injection: BoolArray = np.ones(self.event_bus_count, np.bool_)
@@ -111,7 +112,7 @@ class Surroundings:
     def set_capacity_changes(self, changes_mw: FloatArray) -> None:
         """Replace `capacity_shares`. `changes_mw` are relative to the model, for each bus of the region."""
         capacities_mw = self._model_capacities_mw + np.pad(changes_mw, (0, self.node_count - self.bus_count))
-        capacities_mw[self._slack_nodes] = np.maximum(capacities_mw[self._slack_nodes], 1.0)
+        capacities_mw[self.slack_nodes] = np.maximum(capacities_mw[self.slack_nodes], 1.0)
         self.capacity_shares = capacities_mw / max(capacities_mw.sum(), 1.0)
 
     def label_parts(self, is_closed: BoolArray) -> IndexArray:
@@ -176,8 +177,10 @@ class Sensitivities:
         self.buses = region.element_bus[elements]
         self.hop_counts = region.hop_counts
         self.gateways = np.unique(evidence.readings["gateway"][self.elements].ravel(), return_inverse=True)[1]
-        self.responses = np.zeros((2 * network.event_bus_count, len(elements)), np.float32)
-        """Shape (2 * event_bus_count, row_count), in float32: the effects of P and Q at each node."""
+        self.responses = np.zeros((2 * network.event_bus_count + 1, len(elements)), np.float32)
+        """Shape (2 * event_bus_count + 1, row_count): the effects of P and Q at each node, and of P at the slack."""
+        parts = network.label_parts(is_closed & is_live[network.end_node].all(axis=1))
+        self._has_slack = np.isin(parts, parts[network.slack_nodes]) & is_live
         self._own_injections = np.zeros(len(self.responses))
         """The effect of each row of `responses` on the injection that it changes."""
         self.prior_costs: FloatArray
@@ -194,7 +197,20 @@ class Sensitivities:
         """Return the patterns of one event that changes all `branches` by about `sizes`, with shape (1, count)."""
         patterns = self.patterns[np.array(branches) - len(self._network.branch_ends)]
         patterns["scale"] *= sizes[:, None]
-        return np.asarray(patterns.reshape(1, -1))
+        nodes = self._network.end_node[list(branches)]
+        dispatch = self.create_dispatch_patterns(nodes, sizes[:, None] * ~self._has_slack[nodes[:, ::-1]])
+        return np.concatenate([patterns.reshape(1, -1), dispatch], axis=1, dtype=PATTERN_DTYPE)
+
+    def create_dispatch_patterns(self, nodes: Int64Array, imbalances: FloatArray) -> RecordArray:
+        """Return the pattern by which the slack takes more or less than its share of the `imbalances` at `nodes`.
+
+        Its prior makes it plausible that the slack takes all. The shape is (1, 1), or (1, 0) without an imbalance.
+        """
+        imbalance = float(np.linalg.norm(imbalances * self._has_slack[nodes]))
+        patterns = np.zeros((1, int(imbalance > 0)), PATTERN_DTYPE)
+        patterns["columns"][..., 0], patterns["factors"][..., 0] = len(self.responses) - 1, 1.0
+        patterns["own_rows"], patterns["scale"] = -1, imbalance / RIVAL_SIGMAS
+        return patterns
 
     def find_coupled_branches(self, branches: tuple[int, ...], operated: set[int], later: set[int]) -> tuple[int, ...]:
         """Return the `operated` branches that carried a part of the change of `branches`, other than in the model.
@@ -267,10 +283,13 @@ class Sensitivities:
         stiffness = np.maximum(np.abs(jacobian.diagonal()[1:size:2]), 1.0)
         sources = np.column_stack([np.ones(network.node_count), np.where(is_regulated, REGULATOR_GAIN / stiffness, 1)])
         sources[~self._is_live] = 0.0
-        selected, injection_rows = jacobian[self._list_jacobian_rows()], jacobian[: len(self.responses)]
-        for start in range(0, len(self.responses), COLUMN_BATCH_SIZE):
+        column_count = 2 * network.event_bus_count
+        selected, injection_rows = jacobian[self._list_jacobian_rows()], jacobian[:column_count]
+        slack_injections = np.bincount(2 * network.slack_nodes, minlength=size) / max(len(network.slack_nodes), 1)
+        self.responses[-1] = selected @ factor.solve(slack_injections * sources.ravel())
+        for start in range(0, column_count, COLUMN_BATCH_SIZE):
             yield
-            columns = np.arange(start, min(start + COLUMN_BATCH_SIZE, len(self.responses)))
+            columns = np.arange(start, min(start + COLUMN_BATCH_SIZE, column_count))
             injections = np.zeros((size, len(columns)), order="F")
             injections[columns, columns - start] = sources.ravel()[columns]
             solutions = factor.solve(injections)
