@@ -245,6 +245,10 @@ function handleMessage(connection, dialled, message) {
   }
   if (type === WELCOME) {
     connection.acceptsClockRequests = content.accepts_clock_requests;
+    for (const batch of unacknowledged.values()) {
+      // No copy of a batch after the newest stored claim is in the log, so it is judged again.
+      if (batch.message.readBigInt64LE(40) > (content.stored_until_us ?? Infinity)) batch.isCorrect = false;
+    }
     handleClusterTime(connection, content.time_us);
     if (!wireIndices) startReading();
     if (content.sensors) {

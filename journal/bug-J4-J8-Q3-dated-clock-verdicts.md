@@ -21,7 +21,8 @@ it for the epoch's whole past, nothing else renewed it, and an undecided one cou
 - *Renewed.* A ClockRequest takes a sample every 10 s, and every second unless the clock is proven right. A verdict
   applies for 15 s without a later sample; after that the node judges alone.
 - *Final.* A batch that was sent or spooled as good keeps that verdict, because a flag would void a stored copy. A refusal
-  resets it, since the node may have seen a lag that the last sample did not.
+  resets it, since the node may have seen a lag that the last sample did not. [J13](bug-J13-pause-in-packet-loss.md) and
+  [J14](bug-J14-restart-forgets-samples.md) narrow this rule.
 
 **No fix.** (a) A machine is paused for 2 s at the start of an outage. (b) It is paused at the end. All its clocks stand
 still, so both send the same bytes. In (a) the whole backlog is 2 s early, so both get it flagged. A clock that loses

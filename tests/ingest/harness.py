@@ -27,6 +27,7 @@ from gridtwin.runtime.profile import ConnectionProfile
 from gridtwin.runtime.security import Security
 from gridtwin.telemetry.messages import MAX_PAGE_READING_COUNT, ReadingsRequest
 from gridtwin.telemetry.scan import read_reading_page
+from gridtwin.telemetry.service import FrameService
 from gridtwin.telemetry.table import TelemetryTable
 from gridtwin.telemetry.warmup import warm_up_kernels
 from tests.telemetry.support import FrameView, create_system, get_area, get_gateway, get_layout, get_sensor
@@ -157,9 +158,13 @@ class Shard:
             peers=SimpleNamespace(get=self._get_peer),
             add_status=lambda *_: None,
         )
-        self.servers[index] = IngestServer(context, self.logs[index])
+        self.servers[index] = IngestServer(context, self.logs[index], get_stored_until_us=self._get_stored_until_us)
         self._tasks[index] = asyncio.create_task(self.servers[index].run())
         await self.servers[index].ready.wait()
+
+    def _get_stored_until_us(self, gateway_key):
+        table = self._build_table(get_system_time_us())
+        return FrameService.get_stored_until_us(SimpleNamespace(_get_complete_table=lambda _: table), gateway_key)
 
     def _get_peer(self, address):
         servers = [server for index, server in self.servers.items() if self.nodes[index].rpc_address == address]

@@ -5,11 +5,13 @@ import shutil
 import signal
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from gridtwin.model.sensors import Quality
 from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol import gateway as wire
+from gridtwin.protocol.batch import BATCH_MESSAGE_TYPE, HEADER_SIZE, READING_DTYPE
 from gridtwin.runtime.files import write_file_atomically
 from tests.ingest.harness import TIMEOUT_S, RawConnection, start_shard, wait_until, wait_until_reported
 from tests.ingest.test_clock_verdicts import delay_welcomes, read_qualities
@@ -162,3 +164,34 @@ async def test_the_javascript_gateway_follows_a_change_of_its_sensor_table():
                 await connection.reader.readexactly(1)
         process.stdin.write(b"b 1\na 1\n")
         assert b"sensor_id=a is not" in await process.stderr.readuntil(b"sensors\n")
+
+
+async def receive_quality(connection):
+    """Return the quality of the next reading."""
+    while True:
+        prefix = await connection.reader.readexactly(wire.PREFIX.size)
+        size, message_type, _ = wire.PREFIX.unpack(prefix)
+        message = prefix + await connection.reader.readexactly(size - len(prefix))
+        if message_type == BATCH_MESSAGE_TYPE and size > HEADER_SIZE:
+            return np.frombuffer(message, READING_DTYPE, 1, HEADER_SIZE)["stamp"][0] & 0xFF
+
+
+@pytest.mark.skipif(shutil.which("node") is None, reason="the sample gateway needs Node.js")
+@pytest.mark.parametrize(("is_stored", "expected"), [(False, Quality.CLOCK_UNSYNCHRONIZED), (True, 0)])
+async def test_the_javascript_gateway_judges_a_lost_batch_again_after_a_pause(is_stored, expected):
+    connections = asyncio.Queue()
+    server = await asyncio.start_server(lambda *ends: connections.put_nowait(RawConnection(*ends)), "127.0.0.1", 0)
+    host, port = server.sockets[0].getsockname()
+    start_us, qualities = get_system_time_us(), []
+    async with server, run_gateway(f"{host}:{port}", "credential") as process, asyncio.timeout(TIMEOUT_S):
+        process.stdin.write(b"a 1\n")
+        for pause_us in (0, 20_000_000):
+            connection = await connections.get()
+            with contextlib.closing(connection.writer):
+                await connection.receive()
+                now_us = get_system_time_us()
+                times_us = {"time_us": now_us + pause_us, "stored_until_us": now_us if is_stored else start_us}
+                welcome = wire.Welcome([(host, port)], wire.SensorTable(["a"], [], []), **times_us)
+                connection.writer.write(wire.encode_control(welcome))
+                qualities.append(await receive_quality(connection))
+    assert qualities == [0, expected]

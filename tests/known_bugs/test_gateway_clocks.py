@@ -1,11 +1,22 @@
 """Open bugs of gateway clocks. For each, the journal has a second history that looks the same."""
 
+import asyncio
+
 import pytest
 
 from gridtwin.model.sensors import Quality
 from gridtwin.model.times import get_system_time_us
-from tests.ingest.harness import TIMEOUT_S, AdjustableClock, start_shard
-from tests.ingest.test_clock_verdicts import gateway_machine, pause_machine, read_qualities, send_with_clock
+from gridtwin.protocol.batch import create_batches
+from tests.ingest.harness import TIMEOUT_S, AdjustableClock, start_shard, wait_until
+from tests.ingest.test_clock_evidence import replay_spool
+from tests.ingest.test_clock_verdicts import (
+    gateway_machine,
+    pause_machine,
+    read_qualities,
+    send_with_clock,
+    simulate_reboot,
+)
+from tests.telemetry.support import get_wire_index
 
 __all__ = ["gateway_machine"]
 
@@ -41,3 +52,34 @@ async def test_the_backlog_of_an_old_gateway_from_before_the_first_proof_is_flag
         for value, age_s in ((1.0, 4), (2.0, 7)):
             await send_with_clock(shard, value, get_system_time_us() - age_s * 10**6, -4)
         assert read_qualities(shard) == {1: Quality.CLOCK_UNSYNCHRONIZED, 2: Quality.CLOCK_UNSYNCHRONIZED}
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="J12: no sample follows a pause before a reboot")
+@pytest.mark.parametrize(("step_s", "expected"), [(0, Quality.CLOCK_UNSYNCHRONIZED), (2, 0)])
+async def test_a_pause_in_an_outage_is_judged_after_a_reboot(tmp_path, gateway_machine, monkeypatch, step_s, expected):
+    clock = AdjustableClock()
+    async with start_shard(tmp_path) as shard:
+        async with shard.create_client(clock=clock, spool_directory=shard.spool_directory) as client:
+            client.disconnect()
+            pause_machine(gateway_machine, 2)
+            clock.offset_s = step_s - 2
+            client.report("v", 1.0)
+        simulate_reboot(monkeypatch)
+        await replay_spool(shard)
+        assert read_qualities(shard) == {1: expected}
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="J13: the loss of an unclaimed batch is unknown")
+async def test_a_lost_batch_without_a_claim_is_judged_again_after_a_pause(tmp_path, gateway_machine):
+    async with start_shard(tmp_path) as shard, shard.create_client(clock=gateway_machine) as client:
+        await wait_until(shard.list_intervals)
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(client._delivery.live, "write_message", lambda _: None)
+            pause_machine(gateway_machine, 2)
+            (batch,) = create_batches(get_wire_index("v"), gateway_machine(), 1.0)
+            client.submit_encoded(batch.body, batch.base_time_us, 0)
+            client.disconnect()
+        await asyncio.sleep(1.5)
+        client.start()
+        await client.drain(TIMEOUT_S)
+        assert read_qualities(shard) == {1: Quality.CLOCK_UNSYNCHRONIZED}

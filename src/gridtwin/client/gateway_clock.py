@@ -1,8 +1,11 @@
 """A gateway's clock, compared with the monotonic clock to find steps and pauses, and with the cluster clock."""
 
+import bisect
 import functools
+import math
 import time
 import zlib
+from collections import deque
 from collections.abc import Callable
 from enum import Enum
 from pathlib import Path
@@ -10,6 +13,8 @@ from pathlib import Path
 import numpy as np
 
 from gridtwin.client.gateway_clock_verdicts import (
+    MAX_EXTRAPOLATION_US,
+    MAX_PERIOD_COUNT,
     WRONG_STATUSES,
     ClockEpoch,
     ClockPeriod,
@@ -22,6 +27,7 @@ from gridtwin.model.sensors import Quality
 from gridtwin.model.times import get_monotonic_time_us
 from gridtwin.protocol.batch import (
     IS_OF_OTHER_CLOCK,
+    IS_OF_UNKNOWN_CLOCK,
     MAX_CLOCK_LEAD_US,
     MAX_OFFSET_US,
     READING_DTYPE,
@@ -81,6 +87,19 @@ class GatewayClock:
         self._max_idle_us = max_idle_s * 1e6
         self._open_periods = [self.epoch.period]
         """Those that no sample has decided yet."""
+        self._wrong_periods: deque[ClockPeriod] = deque(maxlen=MAX_PERIOD_COUNT)
+        """Those in which the clock turned wrong, until they have `stored_until_us`."""
+        self.last_sample: ClockSample | None = None
+        """The last one of this boot that has decided a period."""
+
+    def adopt_stamps(self, stamps: list[ClockStamp | None], last_sample: ClockSample | None) -> None:
+        """Continue from the spool of earlier processes: the next sample ends the periods that they left open."""
+        self.last_sample = self.first_period.earlier_sample = last_sample
+        periods = {stamp.period for stamp in stamps if stamp is not None and stamp.period is not None}
+        self._open_periods += [period for period in periods if period.end is None]
+        for stamp in stamps:
+            if stamp is not None and stamp.period is None and stamp.final_status == ClockStatus.UNVERIFIED:
+                stamp.period = self.first_period
 
     def advance_time(self) -> ClockChange:
         before_us, time_us, after_us = get_monotonic_time_us(), self.read_time_us(), get_monotonic_time_us()
@@ -94,7 +113,8 @@ class GatewayClock:
             self.stamp_before_change = self.create_stamp()
         self._offset_us, self._monotonic_us = offset_us, after_us
         if has_stepped:
-            self.time_us, self.epoch = time_us, ClockEpoch(time_us - idle_us, ClockPeriod(offset_us))
+            period = ClockPeriod(offset_us, earlier_sample=self.last_sample)
+            self.time_us, self.epoch = time_us, ClockEpoch(time_us - idle_us, period)
             self.is_wrong = False
             self._open_periods.append(self.epoch.period)
             return ClockChange.STEP
@@ -114,6 +134,8 @@ class GatewayClock:
         sample = ClockSample(now_us, time_us - now_us, time_us - requested_at_us)
         for item in self._open_periods:
             item.end = sample
+            if [status in WRONG_STATUSES for status in item.list_statuses()] == [False, True]:
+                self._wrong_periods.append(item)
         self._open_periods = [
             item
             for item in self._open_periods
@@ -124,11 +146,19 @@ class GatewayClock:
         if period not in self._open_periods:
             self.epoch.start_period(sample)
             self._open_periods.append(self.epoch.period)
-            self.is_wrong = status in WRONG_STATUSES
+            self.is_wrong, self.last_sample = status in WRONG_STATUSES, sample
         self._sampled_s = time.monotonic()
         interval_s = SAMPLE_INTERVAL_S if status == ClockStatus.CORRECT else MIN_SAMPLE_INTERVAL_S
         self.next_sample_s = self._sampled_s + interval_s
         return is_decided
+
+    def record_stored_claim(self, stored_until_us: int) -> None:
+        """A batch whose claim ends later has not reached the log, so its flag would change no stored reading."""
+        while self._wrong_periods:
+            period = self._wrong_periods.pop()
+            # A claim from after the period says nothing about its batches.
+            if period.end is not None and stored_until_us <= period.end.monotonic_us + period.offset_us:
+                period.stored_until_us = stored_until_us
 
     def create_stamp(self) -> ClockStamp:
         """Return the stamp for the time of the last `advance_time`."""
@@ -140,14 +170,17 @@ class GatewayClock:
         assert stamp.offset_us is not None
         assert stamp.epoch is not None
         offset_us, monotonic_us, period = stamp.offset_us, stamp.monotonic_us, stamp.period
+        derived = ClockStamp(offset_us, source, monotonic_us=monotonic_us, period=period, epoch=stamp.epoch)
+        late_until_us = monotonic_us + offset_us - MAX_CLOCK_LEAD_US - 1
         if source == TimeSource.OTHER:
-            offset_us = base_time_us - monotonic_us
-            if offset_us - stamp.offset_us > MAX_CLOCK_LEAD_US:  # Either of the two clocks may be the wrong one.
+            derived.offset_us = base_time_us - monotonic_us
+            if derived.offset_us - offset_us > MAX_CLOCK_LEAD_US:  # Either of the two clocks may be the wrong one.
                 self.next_sample_s = min(self.next_sample_s, self._sampled_s + MIN_SAMPLE_INTERVAL_S)
-        elif base_time_us < monotonic_us + offset_us - MAX_CLOCK_LEAD_US:
-            period = stamp.epoch.find_period(base_time_us)
-            offset_us, monotonic_us = period.offset_us, base_time_us - period.offset_us
-        return ClockStamp(offset_us, source, monotonic_us=monotonic_us, period=period, epoch=stamp.epoch)
+        elif base_time_us <= late_until_us:
+            derived = derived.backdate_stamp(base_time_us)
+        if source == TimeSource.GATEWAY:
+            derived.late_until_us = late_until_us
+        return derived
 
     def find_stamp(self, batch: Batch) -> ClockStamp:
         """Return the stamp for a batch that the application has encoded. Only its times show which clock it used."""
@@ -157,7 +190,7 @@ class GatewayClock:
         max_lead_us = MAX_CLOCK_LEAD_US if batch.reported_until_us else MAX_JITTER_US
         if time_us < self.epoch.start_us or age_us < -max_lead_us:
             return self.derive_stamp(stamp, TimeSource.OTHER, batch.base_time_us)
-        return stamp if age_us <= MAX_CLOCK_LEAD_US else self.derive_stamp(stamp, TimeSource.GATEWAY, time_us)
+        return self.derive_stamp(stamp, TimeSource.GATEWAY, time_us)
 
     def encode_batch(self, batch: Batch, batch_id: int, stamp: ClockStamp | None) -> bytes:
         """Return the message for `batch`, with its readings flagged if their clock was wrong.
@@ -165,13 +198,17 @@ class GatewayClock:
         A log node checks only the present clock, and only for the time since its connection opened.
         """
         now_us, flags = get_monotonic_time_us(), IS_OF_OTHER_CLOCK
-        if stamp is not None and stamp.source == TimeSource.OTHER:
-            batch = _flag_future_readings(batch, stamp, now_us)
-        elif stamp is not None:
+        if stamp is None:
+            flags |= IS_OF_UNKNOWN_CLOCK
+        elif stamp.source == TimeSource.OTHER:
+            batch = _flag_future_readings(batch, stamp)
+        else:
             flags = 0 if stamp.epoch is self.epoch else IS_OF_OTHER_CLOCK
-            status = stamp.compute_status()
-            if status == ClockStatus.CORRECT:
+            status, judged = stamp.compute_status(), judge_late_readings(batch, stamp, MAX_EXTRAPOLATION_US)
+            if status == ClockStatus.CORRECT and (judged is None or stamp.list_samples()[1] is None):
                 stamp.final_status = status
+            if judged is not None:
+                batch = judged
             elif status == ClockStatus.SLOW and stamp.source == TimeSource.INVALIDATION:
                 batch = Batch(b"", batch.base_time_us)  # The claims of a slow clock confirm no earlier report.
             elif status in _QUALITIES:
@@ -180,13 +217,57 @@ class GatewayClock:
         return encode_batch(batch, batch_id, now_us + self._offset_us, flags)
 
 
-def _flag_future_readings(batch: Batch, stamp: ClockStamp, now_us: int) -> Batch:
+def judge_late_readings(batch: Batch, stamp: ClockStamp, max_extrapolation_us: float = math.inf) -> Batch | None:
+    """Return `batch` with each reading flagged by the clock at its own time, or None if `stamp` can judge them all."""
+    if batch.base_time_us > stamp.late_until_us:
+        return None
+    batch_status = stamp.compute_status(max_extrapolation_us)
+
+    def judge_time(time_us: int) -> tuple[ClockStatus, bool, object]:
+        """Return the status, whether a good copy may be stored, and a key that makes equal results contiguous."""
+        if time_us > stamp.late_until_us:
+            return batch_status, False, None
+        earlier = stamp.backdate_stamp(time_us)
+        period = earlier.period
+        assert period is not None
+        if period is stamp.period:
+            earlier.final_status, earlier.reported_until_us = stamp.final_status, stamp.reported_until_us
+        if period.is_acknowledged(time_us):
+            return ClockStatus.CORRECT, True, period
+        is_after = period.acknowledged_us is not None and time_us > period.acknowledged_us[1]
+        return earlier.compute_status(max_extrapolation_us), False, (period, is_after)
+
+    readings = np.frombuffer(batch.body, READING_DTYPE).copy()
+    times_us = batch.base_time_us + (readings["stamp"] >> 8).astype(np.int64)
+    sorted_us, start, has_own_verdicts = np.sort(times_us), 0, False
+    while start < len(sorted_us):
+        status, is_acknowledged, _ = result = judge_time(int(sorted_us[start]))
+        end = bisect.bisect_left(sorted_us, True, start, key=lambda time_us: judge_time(int(time_us)) != result)
+        has_own_verdicts |= is_acknowledged or status != batch_status
+        if status in _QUALITIES:
+            is_selected = (times_us >= sorted_us[start]) & (times_us <= sorted_us[end - 1])
+            readings["stamp"][is_selected] |= int(_QUALITIES[status])
+        start = end
+    if not has_own_verdicts:
+        return None
+    claim_us = (0, 0) if batch_status in WRONG_STATUSES else (batch.reported_from_us, batch.reported_until_us)
+    return Batch(readings.tobytes(), batch.base_time_us, *claim_us)
+
+
+def needs_next_sample(batch: Batch, stamp: ClockStamp | None) -> bool:
+    """Return whether `batch` must wait: it is from the future, unless the machine was paused since the last sample."""
+    if stamp is None or stamp.source != TimeSource.OTHER or stamp.list_samples()[1] is not None:
+        return False
+    is_recent = get_monotonic_time_us() - stamp.monotonic_us < MAX_CLOCK_LEAD_US
+    return is_recent and _flag_future_readings(batch, stamp) is not batch
+
+
+def _flag_future_readings(batch: Batch, stamp: ClockStamp) -> Batch:
     """Flag what was in the future when it was reported. A log node sees only what still is."""
     if stamp.final_status == ClockStatus.FAST:
         return _flag_readings(batch, Quality.FUTURE)
     lead_us = stamp.compute_min_lead_us()
-    is_left_to_node = stamp.list_samples()[1] is None and now_us - stamp.monotonic_us < MAX_CLOCK_LEAD_US
-    if lead_us is None or is_left_to_node or MAX_CLOCK_LEAD_US - lead_us >= MAX_OFFSET_US:
+    if lead_us is None or MAX_CLOCK_LEAD_US - lead_us >= MAX_OFFSET_US:
         return batch
     return _flag_readings(batch, Quality.FUTURE, max(MAX_CLOCK_LEAD_US - lead_us + 1, 0))
 

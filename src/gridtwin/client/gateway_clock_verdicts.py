@@ -3,6 +3,7 @@
 See journal/bug-J4-J8-Q3-dated-clock-verdicts.md.
 """
 
+import math
 from collections import deque
 from dataclasses import dataclass, field, replace
 from enum import IntEnum
@@ -68,6 +69,15 @@ class ClockPeriod:
     """The latest value of the clock minus the monotonic clock."""
     start: ClockSample | None = None
     end: ClockSample | None = None
+    earlier_sample: ClockSample | None = None
+    """Without `start`, the last sample before the step or the restart. It decides only if a reboot precedes `end`."""
+    acknowledged_us: tuple[int, int] | None = None
+    """The first and the last event time of the batches that were sent as good and acknowledged."""
+    stored_until_us: int | None = None
+    """The end of the gateway's newest stored claim, from a Welcome after `end` showed a wrong clock."""
+
+    def is_acknowledged(self, time_us: int) -> bool:
+        return self.acknowledged_us is not None and self.acknowledged_us[0] <= time_us <= self.acknowledged_us[1]
 
     def list_statuses(self) -> list[ClockStatus]:
         samples = self.start, self.end
@@ -86,8 +96,11 @@ class ClockEpoch:
     def start_period(self, sample: ClockSample) -> None:
         """Successive periods with one status are merged, so that a stable clock needs one entry."""
         period, periods = self.period, self.earlier_periods
-        if periods and len({*periods[-1].list_statuses(), *period.list_statuses()}) == 1:
-            period = replace(period, start=periods.pop().start)
+        if periods:
+            merged = replace(period, start=periods[-1].start)
+            if len({*periods[-1].list_statuses(), *period.list_statuses(), *merged.list_statuses()}) == 1:
+                periods.pop()
+                period = merged
         periods.append(period)
         self.period = ClockPeriod(period.offset_us, sample)
 
@@ -106,32 +119,65 @@ class ClockStamp:
     """The clock, or with TimeSource.OTHER the base time, minus the monotonic clock. None after a reboot."""
     source: TimeSource = TimeSource.GATEWAY
     final_status: ClockStatus = ClockStatus.UNVERIFIED
-    """Once a copy of the batch may be stored, no later sample changes its verdict."""
+    """While a copy of the batch may be stored, no later sample changes its verdict."""
     monotonic_us: int = 0
     period: ClockPeriod | None = None
     epoch: ClockEpoch | None = None
     """None for an earlier process."""
+    reported_until_us: int = 0
+    """The end of the batch's claim, or 0."""
+    late_until_us: int = 0
+    """Readings up to this event time were over 1 s old when reported, so each is judged by its own time."""
 
     def list_samples(self) -> tuple[ClockSample | None, ClockSample | None]:
         start, end = (self.period.start, self.period.end) if self.period else (None, None)
         return start, end if end and end.monotonic_us >= self.monotonic_us else None
 
     def compute_status(self, max_extrapolation_us: float = MAX_EXTRAPOLATION_US) -> ClockStatus:
-        if self.final_status != ClockStatus.UNVERIFIED or self.offset_us is None:
+        if self.final_status in WRONG_STATUSES or self.offset_us is None or self.period is None:
             return self.final_status
         if self.source == TimeSource.OTHER:
             is_future = (lead_us := self.compute_min_lead_us()) is not None and lead_us > MAX_CLOCK_LEAD_US
             return ClockStatus.FAST if is_future else ClockStatus.UNVERIFIED
+        if self._may_be_stored_as_good(self.period, self.offset_us):
+            return ClockStatus.CORRECT
         start, end = self.list_samples()
         if start is not None and end is not None:
             return _compute_status_between(start, end, self.monotonic_us, self.offset_us)
-        if start is not None and self.monotonic_us - start.monotonic_us <= max_extrapolation_us:
+        if start is not None and (self.epoch is None or self.monotonic_us - start.monotonic_us <= max_extrapolation_us):
             return start.compute_status(self.offset_us)
         return ClockStatus.UNVERIFIED if end is None else end.compute_status(self.offset_us)
 
+    def _may_be_stored_as_good(self, period: ClockPeriod, offset_us: int) -> bool:
+        may_be_sent = self.final_status == ClockStatus.CORRECT
+        if period.stored_until_us is None or not self.reported_until_us:
+            return may_be_sent
+        if self.epoch is None and period.start is not None:  # The spool does not record a later transmission.
+            may_be_sent |= period.start.compute_status(offset_us) == ClockStatus.CORRECT
+        return may_be_sent and self.reported_until_us <= period.stored_until_us
+
+    def backdate_stamp(self, time_us: int) -> "ClockStamp":
+        """Return the stamp for the earlier moment of this epoch at which the clock showed `time_us`."""
+        assert self.epoch is not None
+        period = self.epoch.find_period(time_us)
+        monotonic_us = time_us - period.offset_us
+        return ClockStamp(period.offset_us, self.source, monotonic_us=monotonic_us, period=period, epoch=self.epoch)
+
+    def record_acknowledgement(self, base_time_us: int) -> None:
+        if self.period is not None and self.offset_us is not None and self.compute_status() == ClockStatus.CORRECT:
+            time_us = max(self.monotonic_us + self.offset_us, self.reported_until_us)
+            from_us = max(base_time_us, self.late_until_us)
+            first_us, last_us = self.period.acknowledged_us or (from_us, time_us)
+            self.period.acknowledged_us = min(first_us, from_us), max(last_us, time_us)
+
     def compute_min_lead_us(self) -> int | None:
         """Return the lead over the cluster clock that every adjacent sample proves, or None without one."""
-        offsets_us = [sample.max_offset_us for sample in self.list_samples() if sample is not None]
+        start, end = self.list_samples()
+        offsets_us = [sample.max_offset_us for sample in (start, end) if sample is not None]
+        if start is not None and end is not None:
+            max_offset_us = start.max_offset_us + round(MAX_DRIFT_RATE * (end.monotonic_us - start.monotonic_us))
+            if end.min_offset_us <= max_offset_us:  # A long round trip is no evidence of a pause.
+                offsets_us[1] = min(end.max_offset_us, max_offset_us)
         return self.offset_us - max(offsets_us) if offsets_us and self.offset_us is not None else None
 
     def reset_status(self) -> None:
@@ -140,8 +186,11 @@ class ClockStamp:
             self.final_status = ClockStatus.UNVERIFIED
 
     def finalize_status(self) -> "ClockStamp":
-        """Return a copy for the spool, whose reader has none of this process's samples."""
-        return ClockStamp(self.offset_us, self.source, self.compute_status(float("inf")))
+        """Return a copy with the verdict that applies if no further sample follows, as after a reboot."""
+        status, period = self.compute_status(math.inf), self.period
+        if period is not None and not any(self.list_samples()) and self.source != TimeSource.OTHER:
+            status = replace(self, period=replace(period, start=period.earlier_sample)).compute_status(math.inf)
+        return ClockStamp(self.offset_us, self.source, status)
 
 
 def _compute_status_between(start: ClockSample, end: ClockSample, monotonic_us: int, offset_us: int) -> ClockStatus:

@@ -13,12 +13,12 @@ import msgspec
 import structlog
 
 from gridtwin.client.gateway_addresses import AddressBook
-from gridtwin.client.gateway_clock import MIN_SAMPLE_INTERVAL_S, GatewayClock
+from gridtwin.client.gateway_clock import MIN_SAMPLE_INTERVAL_S, GatewayClock, needs_next_sample
 from gridtwin.client.gateway_clock_verdicts import ClockStamp
 from gridtwin.client.gateway_congestion import ReplayWindow, read_queue_delay_s
 from gridtwin.client.gateway_link import Link, SslContextSource
 from gridtwin.client.gateway_translation import Translation
-from gridtwin.client.spool import Location, Spool
+from gridtwin.client.spool import Location, Spool, create_record
 from gridtwin.protocol import gateway as wire
 from gridtwin.protocol.batch import HEADER_SIZE, MAX_READING_COUNT, READING_SIZE, Batch
 
@@ -113,8 +113,13 @@ class _Channel:
     def create_hello(self) -> wire.Hello:
         return self.delivery.callbacks.create_hello(self.name)
 
-    def record_cluster_time(self, time_us: int, requested_at_us: int) -> bool:
-        return self.delivery.callbacks.clock.record_cluster_time(time_us, requested_at_us)
+    def record_cluster_time(self, time_us: int, requested_at_us: int, stored_until_us: int | None) -> bool:
+        clock = self.delivery.callbacks.clock
+        is_decided = clock.record_cluster_time(time_us, requested_at_us)
+        if stored_until_us is not None:
+            clock.record_stored_claim(stored_until_us)
+        self.delivery.save_samples()
+        return is_decided
 
     def read_gateway_time_us(self) -> int:
         return int(self.delivery.callbacks.clock.read_time_us())
@@ -193,6 +198,8 @@ class _Channel:
                 self._window = min(self._window, len(self.in_flight) // 2 + 1)
             self.in_flight_bytes -= item.message_size
         if item is not None and (batch := item.batch) is not None:
+            if item.stamp is not None:
+                item.stamp.record_acknowledgement(batch.base_time_us)
             self.delivery.finish_item(item)
             if self.delivery.callbacks.on_acknowledged is not None:
                 stored = batch if item.translation is None else item.translation.split_batch(batch)[0]
@@ -414,9 +421,11 @@ class Delivery:
         self._unspooled: deque[_Item] = deque()
         self._spool_task: asyncio.Task[None] | None = None
         self._next_spool_s = 0.0
+        self._undecided_items: list[tuple[_Item, _Channel]] = []
+        """They wait for the next sample of the cluster clock, because a flag cannot be withdrawn."""
+        if spool is not None:
+            callbacks.clock.adopt_stamps(spool.recovered_stamps, spool.periods.last_sample)
         for location, stamp in zip(spool.recovered, spool.recovered_stamps, strict=True) if spool else ():
-            if stamp is not None:
-                stamp.period = callbacks.clock.first_period
             self.unacknowledged_count += 1
             self.unacknowledged_reading_count += location.reading_count
             self.replay.enqueue_item(_Item(None, location.reading_count, 0.0, stamp=stamp, location=location))
@@ -424,13 +433,26 @@ class Delivery:
     def submit_live(self, batch: Batch, stamp: ClockStamp | None = None) -> None:
         now_s = time.monotonic()
         item, live = self.create_item(batch, now_s, stamp), self.live
-        if live.can_send(now_s):  # Ahead of any queued batch.
+        if needs_next_sample(batch, stamp):
+            self._enqueue_when_decided(item, live)
+        elif live.can_send(now_s):  # Ahead of any queued batch.
             live.write_message(live.encode_item(item, now_s))
         else:
             live.queue.append(item)
 
     def submit_replay(self, batch: Batch, stamp: ClockStamp | None) -> None:
-        self.replay.enqueue_item(self.create_item(batch, time.monotonic(), stamp))
+        self._enqueue_when_decided(self.create_item(batch, time.monotonic(), stamp), self.replay)
+
+    def _enqueue_when_decided(self, item: _Item, channel: _Channel) -> None:
+        if item.batch is not None and needs_next_sample(item.batch, item.stamp):
+            self._undecided_items.append((item, channel))
+            self.callbacks.clock.next_sample_s = 0.0
+        else:
+            channel.enqueue_item(item)
+
+    def save_samples(self) -> None:
+        if self._spool is not None:
+            self._spool.save_samples(self.callbacks.clock.last_sample)
 
     def set_translation(self, translation: Translation | None) -> bool:
         """Return whether readings were held back. They are replayed, as far as the cluster knows their sensors now."""
@@ -460,6 +482,10 @@ class Delivery:
         """`lag_s` is how late this process ran the tick; responses may have waited in its sockets meanwhile."""
         live, replay = self.live, self.replay
         live.lag_s = lag_s
+        if self._undecided_items:
+            undecided, self._undecided_items = self._undecided_items, []
+            for item, channel in undecided:
+                self._enqueue_when_decided(item, channel)
         if live.queue:
             live.send_queued(now_s)
         if live.link.is_open:
@@ -494,6 +520,8 @@ class Delivery:
 
     def create_item(self, batch: Batch, now_s: float, stamp: ClockStamp | None) -> _Item:
         item = _Item(batch, batch.reading_count, now_s, batch.token, stamp)
+        if stamp is not None and not stamp.reported_until_us:
+            stamp.reported_until_us = batch.reported_until_us
         self.buffered_bytes += HEADER_SIZE + len(batch.body)
         self.unacknowledged_count += 1
         self.unacknowledged_reading_count += item.reading_count
@@ -557,10 +585,9 @@ class Delivery:
         items = [item for item in items if item.batch is not None]
         if not items:
             return
-        batches = [item.batch for item in items if item.batch]
-        stamps = [item.stamp and item.stamp.finalize_status() for item in items]
+        records = [create_record(item.batch, item.stamp) for item in items if item.batch]
         try:
-            locations = await asyncio.to_thread(self._spool.write_batches, batches, stamps)
+            locations = await asyncio.to_thread(self._spool.write_batches, records)
         except OSError:
             self._unspooled.extendleft(reversed(items))
             raise

@@ -47,7 +47,7 @@ logger = structlog.get_logger()
 class LinkOwner(Protocol):
     def create_hello(self) -> wire.Hello: ...
 
-    def record_cluster_time(self, time_us: int, requested_at_us: int) -> bool:
+    def record_cluster_time(self, time_us: int, requested_at_us: int, stored_until_us: int | None) -> bool:
         """`time_us` answers a request from the monotonic time `requested_at_us`. Returns whether it was conclusive."""
 
     def read_gateway_time_us(self) -> int: ...
@@ -140,7 +140,8 @@ class _Connection(asyncio.Protocol):
         requested_at_us, self._requested_at_us = self._requested_at_us, None
         if requested_at_us is None or self._welcome is None:
             return
-        is_decided = time_us is not None and self._link.owner.record_cluster_time(time_us, requested_at_us)
+        owner, stored_until_us = self._link.owner, None if self.greeting.done() else self._welcome.stored_until_us
+        is_decided = time_us is not None and owner.record_cluster_time(time_us, requested_at_us, stored_until_us)
         if self.greeting.done():
             return
         self._sample_count += 1

@@ -3,7 +3,6 @@
 import contextlib
 import errno
 import fcntl
-import itertools
 import os
 import struct
 import threading
@@ -16,8 +15,9 @@ from typing import NamedTuple
 import msgspec
 import structlog
 
-from gridtwin.client.gateway_clock import read_boot_id
-from gridtwin.client.gateway_clock_verdicts import ClockStamp, ClockStatus, TimeSource
+from gridtwin.client.gateway_clock import judge_late_readings, read_boot_id
+from gridtwin.client.gateway_clock_verdicts import ClockPeriod, ClockSample, ClockStamp, ClockStatus, TimeSource
+from gridtwin.client.spool_periods import PeriodFile
 from gridtwin.errors import InvalidInputError
 from gridtwin.protocol.batch import (
     BATCH_MESSAGE_TYPE,
@@ -43,6 +43,11 @@ _CHECKSUM_SIZE = 4
 _BATCH_TAG = bytes([BATCH_MESSAGE_TYPE, FORMAT_VERSION])
 """Follows _RECORD_PREFIX in every record."""
 _SECTOR_SIZE = 512
+_PERIOD_FIELDS = struct.Struct("<Iq")
+"""The ID of the stamp's period, or 0, and its monotonic time, in the header bytes that a log node fills."""
+_PERIOD_FIELDS_OFFSET = 12
+_IS_FINAL = 0x80
+"""In a record's flags: its status is the stamp's `final_status`."""
 
 logger = structlog.get_logger()
 
@@ -55,6 +60,25 @@ class Location(NamedTuple):
     @property
     def reading_count(self) -> int:
         return (self.size - _CHECKSUM_SIZE - HEADER_SIZE) // READING_SIZE
+
+
+class SpoolRecord(NamedTuple):
+    batch: Batch
+    stamp: ClockStamp
+    """From `finalize_status`. It applies if the reader cannot continue `period`."""
+    is_final: bool
+    monotonic_us: int = 0
+    period: ClockPeriod | None = None
+
+
+def create_record(batch: Batch, stamp: ClockStamp | None) -> SpoolRecord | Batch:
+    """Call it in the thread that uses the gateway's clock."""
+    if stamp is None:
+        return batch
+    if (judged := judge_late_readings(batch, stamp)) is not None:
+        return SpoolRecord(judged, ClockStamp(None, final_status=ClockStatus.CORRECT), True)
+    is_final = stamp.final_status != ClockStatus.UNVERIFIED
+    return SpoolRecord(batch, stamp.finalize_status(), is_final, stamp.monotonic_us, stamp.period)
 
 
 class _Identity(msgspec.Struct):
@@ -80,6 +104,7 @@ class Spool:
         try:
             self._lock_directory()
             self._identity = self._load_identity(gateway_id)
+            self.periods = PeriodFile(directory / "clock.json", read_boot_id())
             numbers = sorted(int(path.stem) for path in directory.glob("*.spool") if path.stem.isdecimal())
             records = [record for number in numbers for record in self._scan_segment(number)]
             self.recovered = [location for location, _ in records]
@@ -100,19 +125,27 @@ class Spool:
         self._identity.sensors = sensors
         write_file_atomically(self._identity_path, msgspec.json.encode(self._identity))
 
-    def write_batches(self, batches: Sequence[Batch], stamps: Sequence[ClockStamp | None] = ()) -> list[Location]:
+    def save_samples(self, last_sample: ClockSample | None) -> None:
+        """Call it after each sample of the cluster clock, before a batch is sent with the resulting verdict."""
+        with self._mutex:
+            min_segment_number = min(self._unreleased_counts, default=self._segment_number + 1)
+        self.periods.save_samples(last_sample, min_segment_number)
+
+    def write_batches(self, batches: Sequence[SpoolRecord | Batch]) -> list[Location]:
         """Append and sync `batches`, with the states of their clock. After an OSError none counts as spooled."""
-        messages = [_encode_message(batch, stamp) for batch, stamp in itertools.zip_longest(batches, stamps)]
-        records = [zlib.crc32(message).to_bytes(_CHECKSUM_SIZE, "little") + message for message in messages]
         with self._mutex:
             if self._segment_size >= MAX_SEGMENT_BYTES or not self._unreleased_counts[self._segment_number]:
                 self._segment_number, self._segment_size = self._segment_number + 1, 0
             number, is_new = self._segment_number, self._segment_size == 0
-            locations = []
-            for record in records:
-                locations.append(Location(number, self._segment_size, len(record)))
-                self._segment_size += len(record)
-            self._unreleased_counts[number] += len(records)
+            self._unreleased_counts[number] += len(batches)
+        periods = {item.period for item in batches if isinstance(item, SpoolRecord) and item.period is not None}
+        period_ids = self.periods.add_periods(periods, number)
+        messages = [_encode_message(item, period_ids) for item in batches]
+        records = [zlib.crc32(message).to_bytes(_CHECKSUM_SIZE, "little") + message for message in messages]
+        locations = []
+        for record in records:
+            locations.append(Location(number, self._segment_size, len(record)))
+            self._segment_size += len(record)
         try:
             with self._get_path(number).open("ab") as file:
                 file.writelines(records)
@@ -202,7 +235,7 @@ class Spool:
             if start > offset:
                 self._corrupt_segments.add(number)
                 records.append((Location(number, offset, max(start - offset, _CHECKSUM_SIZE + HEADER_SIZE)), None))
-            records.append((Location(number, start, size), _decode_stamp(data, start + _CHECKSUM_SIZE)))
+            records.append((Location(number, start, size), _decode_stamp(data, start + _CHECKSUM_SIZE, self.periods)))
             offset = start + size
         if offset < len(data):
             logger.warning("spool_tail_unreadable", path=str(path), offset=offset, file_size=len(data))
@@ -213,21 +246,32 @@ class Spool:
         return records
 
 
-def _encode_message(batch: Batch, stamp: ClockStamp | None) -> bytes:
+def _encode_message(record: SpoolRecord | Batch, period_ids: dict[ClockPeriod | None, int]) -> bytes:
     """The flags hold the stamp's source and status, the batch ID the boot ID, and `sent_at_us` the stamp's offset."""
-    if stamp is None:
-        return encode_batch(batch, 0, 0)
+    if isinstance(record, Batch):
+        return encode_batch(record, 0, 0)
+    stamp = record.stamp
     boot_id = 0 if stamp.offset_us is None else read_boot_id()
-    return encode_batch(batch, boot_id, stamp.offset_us or 0, stamp.source << 8 | stamp.final_status)
+    flags = stamp.source << 8 | _IS_FINAL * record.is_final | stamp.final_status
+    message = bytearray(encode_batch(record.batch, boot_id, stamp.offset_us or 0, flags))
+    period_id = 0 if stamp.offset_us is None else period_ids.get(record.period, 0)
+    _PERIOD_FIELDS.pack_into(message, _PERIOD_FIELDS_OFFSET, period_id, record.monotonic_us)
+    return bytes(message)
 
 
-def _decode_stamp(data: bytes, offset: int) -> ClockStamp | None:
-    _, _, _, flags, boot_id, *_, offset_us = HEADER.unpack_from(data, offset)
-    source, status = divmod(flags, 1 << 8)
+def _decode_stamp(data: bytes, offset: int, periods: PeriodFile) -> ClockStamp | None:
+    _, _, _, flags, boot_id, *_, reported_until_us, offset_us = HEADER.unpack_from(data, offset)
+    source, status = divmod(flags & ~_IS_FINAL, 1 << 8)
     if status not in list(ClockStatus) or source not in list(TimeSource):
         return None
     is_same_boot = boot_id and boot_id == read_boot_id()
-    return ClockStamp(offset_us if is_same_boot else None, TimeSource(source), ClockStatus(status))
+    period_id, monotonic_us = _PERIOD_FIELDS.unpack_from(data, offset + _PERIOD_FIELDS_OFFSET)
+    stamp = ClockStamp(offset_us, TimeSource(source), ClockStatus(status), monotonic_us)
+    if (period := periods.get_period(period_id)) is not None and (is_same_boot or period.end is not None):
+        stamp.period, stamp.reported_until_us = period, reported_until_us
+        if not flags & _IS_FINAL:
+            stamp.final_status = ClockStatus.UNVERIFIED
+    return stamp if is_same_boot else ClockStamp(None, stamp.source, stamp.compute_status())
 
 
 def _read_segment(path: Path) -> bytes:

@@ -10,7 +10,7 @@ from typing import Protocol
 
 import numpy as np
 
-from gridtwin.arrays import IndexArray, Int64Array, RecordArray
+from gridtwin.arrays import BoolArray, IndexArray, Int64Array, RecordArray
 from gridtwin.ingest.validation import Verdict
 from gridtwin.ingest.wrong_clocks import WrongClockTable
 from gridtwin.model.sensors import MAX_READING_AGE_US, Quality
@@ -18,6 +18,7 @@ from gridtwin.protocol.batch import (
     HEADER,
     HEADER_DTYPE,
     HEADER_SIZE,
+    IS_OF_UNKNOWN_CLOCK,
     LIVE_WINDOW_US,
     MAX_CLOCK_LEAD_US,
     MAX_EVENT_TIME_US,
@@ -72,19 +73,23 @@ class ClockMonitor:
 
     def get_unchecked_times_us(
         self, connections: Sequence[ClockedConnection], gateways: IndexArray, messages: Sequence[bytes], now_us: int
-    ) -> Int64Array:
+    ) -> tuple[Int64Array, BoolArray]:
         """Return `unchecked_since_us` for each batch: the start of its connection, or its clock's last correct time.
 
         If the gateway does not judge its backlog, and its clock still has an earlier error, that error's start counts.
+        The second array marks those batches.
         """
         times_us = np.maximum([connection.start_time_us for connection in connections], self._correct_at_us[gateways])
+        has_known_error = np.zeros(len(gateways), np.bool_)
         for row in self._wrong_clocks.list_rows(gateways):
-            lead_us = HEADER.unpack_from(messages[row])[-1] - now_us
-            if not connections[row].judges_own_clock and (
+            _, _, _, flags, *_, sent_at_us = HEADER.unpack_from(messages[row])
+            lead_us = sent_at_us - now_us
+            if (not connections[row].judges_own_clock or flags & IS_OF_UNKNOWN_CLOCK) and (
                 clock := self._wrong_clocks.find_clock(gateways[row], lead_us)
             ):
+                has_known_error[row] = True
                 times_us[row] = min(times_us[row], max(clock.from_us - lead_us + MAX_CLOCK_LEAD_US, 1))
-        return times_us
+        return times_us, has_known_error
 
     def check_leads(self, results: RecordArray, is_time_verified: bool) -> None:
         """Set the verdict of the batches that are ahead of this node's clock, unless that is known to be right.

@@ -155,7 +155,9 @@ class Committer:
         payload = bytearray().join(messages)
         results = np.zeros(len(connections), RESULT_DTYPE)
         gateways = np.array([connection.gateway_index for connection in connections], np.int32)
-        results["unchecked_since_us"] = clocks.get_unchecked_times_us(connections, gateways, messages, now_us)
+        results["unchecked_since_us"], results["has_known_error"] = clocks.get_unchecked_times_us(
+            connections, gateways, messages, now_us
+        )
         acknowledgements = np.empty(len(connections) * _ACKNOWLEDGEMENT_SIZE, np.uint8)
         validate_batches(
             np.frombuffer(payload, np.uint8),

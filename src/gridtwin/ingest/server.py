@@ -61,7 +61,14 @@ REPORT_INTERVAL_S = 1.0
 
 
 class IngestServer:
-    def __init__(self, context: NodeContext, replica: Replica, may_be_behind: Callable[[], bool] = bool) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        replica: Replica,
+        may_be_behind: Callable[[], bool] = bool,
+        get_stored_until_us: Callable[[int], int | None] = lambda _: None,
+    ) -> None:
+        self._get_stored_until_us = get_stored_until_us
         self._may_be_behind = may_be_behind
         self._points = GatewayPoints(context.system)
         self.models = PerModel(
@@ -165,6 +172,7 @@ class IngestServer:
         welcome = wire.Welcome(
             replicas, sensors, table_hash, address, self._fallbacks, accepts_clock_requests=connection.judges_own_clock
         )
+        welcome = msgspec.structs.replace(welcome, stored_until_us=self._get_stored_until_us(gateway))
         if hello.time_us is None:
             connection.send_control(welcome)
         elif abs(hello.time_us - now_us) <= MAX_CLOCK_LEAD_US:

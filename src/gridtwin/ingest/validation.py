@@ -54,6 +54,7 @@ RESULT_DTYPE = np.dtype(
         ("clock_lead_us", "<i8"),
         ("max_lead_us", "<i8"),  # Of the readings, the claim and the clock that stamped them.
         ("unchecked_since_us", "<i8"),  # An input: the cluster time from which the gateway's clock may be wrong, or 0.
+        ("has_known_error", "<i8"),  # An input: 1 if an error that the node remembers applies to the batch.
         ("stamped_from_us", "<i8"),  # The lowest event time that counts as from that clock, or MAX_EVENT_TIME_US.
         ("offset", "<i4"),
         ("size", "<i4"),
@@ -122,8 +123,6 @@ def _find_stamped_from_us(header: Any, unchecked_since_us: int, clock_lead_us: i
 
     An earlier reading may be a copy of a good one, from before a reboot or a step of that clock.
     """
-    if header["flags"] & IS_OF_OTHER_CLOCK:
-        return MAX_EVENT_TIME_US
     from_us = unchecked_since_us + clock_lead_us - MAX_CLOCK_LEAD_US if unchecked_since_us else 0
     if header["reported_until_us"] and abs(header["reported_until_us"] - header["sent_at_us"]) <= MAX_CLOCK_LEAD_US:
         from_us = min(from_us, header["reported_from_us"])  # The gateway has just flushed this batch.
@@ -168,9 +167,10 @@ def validate_batches(
             continue
 
         lead_us = result["clock_lead_us"]
-        result["stamped_from_us"] = from_us = _find_stamped_from_us(header, result["unchecked_since_us"], lead_us)
-        if from_us == MAX_EVENT_TIME_US:
-            lead_us = 0
+        from_us = _find_stamped_from_us(header, result["unchecked_since_us"], lead_us)
+        if header["flags"] & IS_OF_OTHER_CLOCK and not result["has_known_error"]:
+            from_us, lead_us = MAX_EVENT_TIME_US, 0
+        result["stamped_from_us"] = from_us
         max_us = now_us + MAX_CLOCK_LEAD_US
         if lead_us > MAX_CLOCK_LEAD_US:
             max_us = min(max_us, from_us - 1)

@@ -49,6 +49,8 @@ MAX_EVENT_TIME_US = 1 << 54
 
 IS_OF_OTHER_CLOCK = 1
 """A gateway's header flag: the clock that gave `sent_at_us` stamped none of the readings, so it causes no flag."""
+IS_OF_UNKNOWN_CLOCK = 2
+"""With IS_OF_OTHER_CLOCK: the gateway that spooled the batch did not judge it, so a remembered error applies."""
 HAS_FUTURE_READINGS = 1
 """A header flag: the log node marked at least one reading as Quality.FUTURE."""
 ADDED_POINT_SHIFT = 1

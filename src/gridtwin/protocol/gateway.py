@@ -90,6 +90,8 @@ class Welcome(msgspec.Struct, frozen=True, omit_defaults=True):
     """The cluster clock between the Hello and this message, if the Hello had `time_us` and the node could verify it."""
     accepts_clock_requests: bool = False
     """A node of release 0.3.0 closes the connection on a ClockRequest."""
+    stored_until_us: int | None = None
+    """The end of the gateway's newest reported interval in the shard's log, if the node knows it."""
 
 
 class ClockRequest(msgspec.Struct, frozen=True):
