@@ -16,3 +16,7 @@ halfway through a restart. Such a zero now dates from its first reading.
 **Test.** `tests/estimation/test_dead_buses.py`. The cluster case holds, with both alarms.
 
 **Cost.** Not timed. Until the gateway's next live reading, it is still distrusted.
+
+Forty instances with a restarted gateway (`--networks held_out --faults reboot_zeros_and_open,reboot_zeros --fault-counts 1`, from seed
+371000) have the same failures and coverage before and after. Two of them give wrong answers, and were not diagnosed: 371018 has a false
+value for 4.1 s, and 371006 a false past state.
