@@ -13,10 +13,21 @@ reading.
 scan period are read now, but 15 and 21 of 100 states still failed. A search of scan phases on the tests' ring did not
 show the fault, so the test supplies the estimate.
 
-**Left.** The estimator doubts those positions, live too, for about 3 s. Where the readings were also late, it can still
-reject them: 1 of 1,440 states in random histories.
+**Left.** The estimator doubts those positions, live too, for about 3 s.
 
 **Test.** tests/history/test_estimator.py,
 `test_a_status_that_the_base_only_doubts_is_not_rejected_without_a_new_reading`.
 
 **Cost.** Not measured.
+
+## The causes in the estimator
+
+The case failed again, live too. In process, 1 of 300 random scan phases showed it.
+
+- **Live.** After two scans, the alignment took the load step for the opening of a line, and advanced that line's old readings to zero.
+  The search then refuted the statuses with those readings. Such a line now keeps its closed position among the possible ones until it has
+  a reading that was not advanced. None of the 300 rejects a status now. About a quarter still reject a correct analog sensor, for up to 4.5 s.
+  Test: `tests/estimation/test_ended_flows.py`.
+- **Late readings.** The base had missed a trip and its reclosing, so the bus counted as live throughout, and its zero voltage from
+  between them refuted the closing. A first estimate no longer relies on the starting state's energization if that state lacks an opening in the
+  same area. Test: `tests/history/test_random_histories.py`.

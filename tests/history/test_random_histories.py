@@ -66,3 +66,8 @@ def test_past_states_have_no_false_value(seed):
     for delay_s in (0.1, 0.8, 1.3, 2.2, 3.5, 5.2, 8.7):
         time_s = round(event_time_s + delay_s, 1)
         assert timeline.list_errors(time_s, timeline.compute_past_state(time_s), 5.0) == [], delay_s
+
+
+def test_a_late_scan_of_a_dead_bus_refutes_no_later_reclosing():
+    timeline, event_time_s = create_history(99)
+    assert len(timeline.compute_past_state(round(event_time_s + 2.2, 1)).rejections) == 0

@@ -11,7 +11,6 @@ from gridtwin.telemetry.layout import STATUS_LOOKBACK_US
 from tests.estimation.timeline import create_ring_system, list_points
 from tests.history.late_timeline import LateTimeline, convert_time
 from tests.history.test_late_readings import end_delays
-from tests.history.test_random_histories import create_history
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="E4: an error that versions hold for seconds is in past states")
@@ -19,12 +18,6 @@ async def test_a_random_instance_has_no_false_past_state():
     instance = create_instance(17, START_US, InstanceSpace())
     result, _ = await replay_instance(instance, PipelineOptions(100.0, keeps_entries=True))
     assert "past_state" not in result.list_failures(), result.examples
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="H9: late scans around a reclosing refute correct statuses")
-def test_a_past_state_rejects_no_correct_status():
-    timeline, event_time_s = create_history(99)
-    assert len(timeline.compute_past_state(round(event_time_s + 2.2, 1)).rejections) == 0
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="H10, E14: inferred values of a brief step stay wide")

@@ -711,7 +711,7 @@ class Area:
             tables.buses["is_unsettled"] = True
         else:
             reports.check_doubted_reports(tables, self._structure, as_of_us)
-            record_inferred_flows(tables, as_of_us)
+            record_inferred_flows(tables, tie_table, as_of_us)
             has_changed = self.explainer.hidden_openings.record_injections(tables, as_of_us)
             if has_changed and is_live and self._rejects_bad_data:
                 self.explainer.request_search(Urgency.DEFERRABLE)

@@ -246,15 +246,22 @@ def _select_reports(
 
 
 def _find_overruled_branches(search: Search, frozen: Explanation, positions: ByteArray) -> BoolArray:
-    """Return the branches that are open only if a gateway without any sign of failure reports wrongly."""
-    hypotheses, ends = search.hypotheses, search.hypotheses.branch_ends
+    """Return the branches that are open only if a gateway without any sign of failure reports wrongly.
+
+    They include those whose opening `alignment` has assumed: the readings that it has advanced cannot confirm that.
+    """
+    hypotheses, ends, region = search.hypotheses, search.hypotheses.branch_ends, search.scorer.region
+    is_advanced, stop = hypotheses.evidence.readings["shift_variance"][:, 0] > 0, 2 * region.branch_count
+    is_read = (hypotheses.has_reading[:, 0] & ~is_advanced)[2 * region.bus_count :][:stop].reshape(-1, 2)
+    is_predicted = np.isin(region.layout.end_bus[:stop], region.element_bus[is_advanced]).reshape(-1, 2)
+    is_assumed = (ends["may_have_opened"] & is_predicted).any(axis=1) & ~is_read.any(axis=1)
     gateways = [
         item.subject
         for item in search.best
         if item.kind == Kind.FAILED_GATEWAY and hypotheses.get_prior_cost(item) > parameters.LATE_GATEWAY_COST
     ]
     gateways += [item.subject for item in frozen]
-    is_blamed = np.isin(ends["gateway"], gateways).any(axis=1) & (ends["report"] == CLOSED).all(axis=1)
+    is_blamed = (np.isin(ends["gateway"], gateways).any(axis=1) | is_assumed) & (ends["report"] == CLOSED).all(axis=1)
     return np.asarray(is_blamed & (positions > 0))
 
 

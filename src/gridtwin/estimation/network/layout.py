@@ -140,6 +140,7 @@ END_DTYPE = np.dtype(
         ("step_size", "f4"),  # Of the latest step in an injection nearby; 0 without one.
         ("step_age_us", "i4"),
         ("is_step_new", "?"),
+        ("drop_flags", "u2"),  # The TIE_DROP_FLAGS of a tie end, and for an own one TIE_DROPPED.
         ("tie_slot", "i4"),  # The row in the table of all tie ends; -1 inside an area.
     ],
     align=True,
@@ -306,6 +307,12 @@ TIE_BOUNDED = 256
 TIE_DEAD = 512  # The bus at this end is de-energized.
 TIE_P_BALANCED = 1024  # The bus at this end balances with this flow, even if its variance is infinite.
 TIE_Q_BALANCED = 2048
+# If the tie's flow has just ended: what the idle branches on this side of it lead to.
+TIE_REACHES_OPERATION = 4096
+TIE_REACHES_LIVE_BUS = 8192
+TIE_REACHES_NO_FLOW = 16384
+TIE_DROP_FLAGS = TIE_REACHES_OPERATION | TIE_REACHES_LIVE_BUS | TIE_REACHES_NO_FLOW
+TIE_DROPPED = 32768  # The area's own reading or estimate has shown that end of the flow.
 
 COMPONENT_DTYPE = np.dtype(
     [

@@ -195,14 +195,20 @@ class OperationHistory:
         self._tables, self._quantity_map, self._max_age_us = tables, quantity_map, max_age_us
         self.breakers = np.zeros(breaker_count, BREAKER_HISTORY_DTYPE)
         self.buses = np.zeros(tables.own_count, BUS_HISTORY_DTYPE)
-        self._has_restoration = self._has_estimate = False
+        self._has_restoration = self._has_estimate = self._has_missed_opening = False
         self.has_new_operation = False
         """Whether an operation has been recorded since the caller last cleared this."""
 
     def record_operations(self, frame: Frame, as_of_us: int) -> RecordArray:
         """Return the frame's breakers, with the age of every operation that a reading may precede."""
         breakers = frame.breakers.view(np.uint8).copy().view(frame.breakers.dtype)  # NumPy copies records slowly.
+        known = None if self._has_estimate else self.breakers.copy()
         self.has_new_operation |= _extend_change_ages(breakers, self.breakers, as_of_us, self._max_age_us)
+        if known is not None:
+            has_operated = self.breakers["changed_at_us"] > known["changed_at_us"] + EVENT_SPREAD_US
+            self._has_missed_opening |= bool((has_operated & (known["position"] == CLOSED)).any())
+            if self._has_missed_opening:  # The energization of the starting state does not reflect that opening.
+                self.buses["dead_until_us"] = as_of_us
         return breakers
 
     def record_generator_starts(self, starts: list[tuple[int, int]]) -> None:

@@ -16,6 +16,7 @@ from gridtwin.estimation.compilation import (
     compile_helper,
     widen_integer,
 )
+from gridtwin.estimation.measurements.inferred_flows import TIE_DROP_MEMORY_US
 from gridtwin.estimation.measurements.readings import is_determined, is_rejected, is_usable
 from gridtwin.estimation.network.breakers import (
     Flow,
@@ -32,6 +33,11 @@ from gridtwin.estimation.network.layout import (
     DEAD,
     FROM_CLOSED,
     OPEN,
+    TIE_DROP_FLAGS,
+    TIE_DROPPED,
+    TIE_REACHES_LIVE_BUS,
+    TIE_REACHES_NO_FLOW,
+    TIE_REACHES_OPERATION,
     TO_CLOSED,
     UNREPORTED,
     Structure,
@@ -101,15 +107,14 @@ def _get_closing_time(ends: RecordArray, index: int, as_of_us: int) -> int:
 
 
 @compile_allocating_helper
-def _is_drop_explained(tables: Tables, index: int, bus_index: int, as_of_us: int) -> bool:
-    """Return whether the idle branches beyond `bus_index` explain why the flow at end `index` has ended.
-
-    They do if they lead to a simultaneous opening, which may be beyond a tie, to a later closing, or only to buses that
-    have a generator or are still live: then an injection has ended.
-    """
+def _trace_drop(tables: Tables, index: int, bus_index: int, as_of_us: int) -> int:
+    """Return flags for what the idle branches beyond `bus_index` lead to, after the flow at end `index` has ended."""
     ends, fact = tables.ends, tables.facts[2 * (tables.flow_start + index)]
     since_us = (fact.step_start_us if fact.flags & _SCANNED else fact.step_time_us) - EVENT_SPREAD_US
-    is_reached, is_growing, is_dead_end, is_live = np.zeros(len(tables.buses), np.bool_), True, True, False
+    dropped_at_us = fact.step_time_us
+    if has_dropped(tables, index ^ 1, since_us):
+        dropped_at_us = min(dropped_at_us, tables.facts[2 * (tables.flow_start + (index ^ 1))].step_time_us)
+    is_reached, is_growing, flags = np.zeros(len(tables.buses), np.bool_), True, TIE_REACHES_NO_FLOW
     is_reached[bus_index] = True
     while is_growing:
         is_growing = False
@@ -117,20 +122,34 @@ def _is_drop_explained(tables: Tables, index: int, bus_index: int, as_of_us: int
             end, far_end, voltage = ends[other], ends[other ^ 1], tables.rows[2 * ends[other].bus + 1]
             if not is_reached[end.bus]:
                 continue
-            is_newer = as_of_us - voltage.age_us > fact.step_time_us + EVENT_SPREAD_US
-            is_live |= tables.buses[end.bus].is_source or (is_usable(voltage) and is_newer)
+            is_newer = as_of_us - voltage.age_us > dropped_at_us + EVENT_SPREAD_US
+            flags |= TIE_REACHES_LIVE_BUS * (tables.buses[end.bus].is_source or (is_usable(voltage) and is_newer))
             if other // 2 == index // 2:
                 continue
             if max(end.opened_at_us, far_end.opened_at_us, _get_closing_time(ends, other, as_of_us)) > since_us:
-                return True
-            if end.tie_slot >= 0 and has_dropped(tables, other, since_us):
-                return True
+                return TIE_REACHES_OPERATION
             if OPEN not in (end.report, far_end.report):
-                is_idle = _is_idle(tables, other // 2)
-                is_dead_end &= is_idle and end.tie_slot < 0
+                is_idle, remote = _is_idle(tables, other // 2), other ^ 1 if end.is_own else other
+                beyond = TIE_REACHES_NO_FLOW * is_idle
+                if end.tie_slot >= 0:
+                    beyond = widen_integer(ends[remote].drop_flags) * (
+                        is_idle and has_dropped(tables, remote, since_us)
+                    )
+                flags = (flags | beyond) & ~TIE_REACHES_NO_FLOW | flags & beyond
                 is_growing |= is_idle and not is_reached[far_end.bus]
                 is_reached[far_end.bus] |= is_idle
-    return is_dead_end and is_live
+    return flags
+
+
+@compile_helper
+def _is_drop_explained(flags: int) -> bool:
+    """Return whether idle branches with these `flags` explain why a flow has ended.
+
+    They do if they lead to a simultaneous opening, which may be beyond a tie, to a later closing, or only to buses that
+    have a generator or are still live: then an injection has ended.
+    """
+    has_injection_ended = flags & TIE_REACHES_NO_FLOW != 0 and flags & TIE_REACHES_LIVE_BUS != 0
+    return has_injection_ended or flags & TIE_REACHES_OPERATION != 0
 
 
 @compile_helper
@@ -169,8 +188,9 @@ def _may_be_stuck(tables: Tables, index: int, as_of_us: int) -> bool:
         return bool(end.is_doubted)
     # What explains a drop may be reported after it, so this is decided again for as long as the step is remembered.
     return not (
-        _is_drop_explained(tables, near, widen_integer(end.bus), as_of_us)
-        or _is_drop_explained(tables, near, widen_integer(end.far_bus), as_of_us)
+        _is_drop_explained(_trace_drop(tables, near, widen_integer(end.bus), as_of_us))
+        or _is_drop_explained(_trace_drop(tables, near, widen_integer(end.far_bus), as_of_us))
+        or _is_drop_explained(widen_integer(far_end.drop_flags))
     )
 
 
@@ -215,6 +235,12 @@ def void_doubted_reports(tables: Tables, breakers: RecordArray, as_of_us: int, i
         # A far end whose last report, if any, is not CLOSED explains the opening without a stuck status here.
         is_explained = end.report == CLOSED and not _was_last_reported_closed(ends[index ^ 1])
         end.is_inferred_open &= accepted != BOTH_CLOSED and not is_explained
+        if end.tie_slot >= 0 and end.is_own:
+            since_us, end.drop_flags = as_of_us - TIE_DROP_MEMORY_US, 0
+            near = index if has_dropped(tables, index, since_us) else index ^ 1
+            if has_dropped(tables, near, since_us):
+                end.drop_flags = _trace_drop(tables, near, widen_integer(end.bus), as_of_us) & TIE_DROP_FLAGS
+                end.drop_flags |= TIE_DROPPED * (near == index)
         if end.breaker < 0:
             continue
         _track_refutation(tables, index, as_of_us)

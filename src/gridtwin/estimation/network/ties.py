@@ -36,6 +36,7 @@ from gridtwin.estimation.network.layout import (
     NEEDS_SEARCH,
     TIE_BOUNDED,
     TIE_DEAD,
+    TIE_DROP_FLAGS,
     TIE_P_BALANCED,
     TIE_P_OBSERVED,
     TIE_P_REJECTED,
@@ -75,7 +76,7 @@ def describe_tie_ends(tables: Tables, is_estimated: bool, is_global: bool, tie_t
         record.step_size, record.step_age_us = end.step_size if end.is_step_new else 0.0, end.step_age_us
         record.plausible, record.assumed_far_report = branch.plausible, tables.ends[index ^ 1].assumed_report
         copy_correction(branch.estimated, record.correction)
-        record.flags = TIE_UNEXPLAINED * tables.buses[end.bus].is_unexplained
+        record.flags = TIE_UNEXPLAINED * tables.buses[end.bus].is_unexplained | end.drop_flags
         record.flags |= TIE_DEAD * (tables.buses[end.bus].energization == DEAD)
         record.flags |= TIE_RELAXED * branch.is_relaxed | TIE_UNCONFIRMED * branch.is_unconfirmed
         record.flags |= TIE_BOUNDED * (branch.may_be_bounded and branch.plausible != 0)
@@ -171,6 +172,7 @@ def apply_islands(
         end, branch = ends[index ^ 1], tables.branches[index // 2]
         record = tie_table[end.tie_slot]
         end.report, end.change_age_us = record.report, record.change_age_us
+        end.drop_flags = record.flags & TIE_DROP_FLAGS
         tables.buses[end.bus].energization = DEAD if record.flags & TIE_DEAD else UNDETERMINED
         branch.accepted = slot_accepted[end.tie_slot] & ALL_HYPOTHESES
         branch.needs_search = slot_accepted[end.tie_slot] & NEEDS_SEARCH != 0

@@ -367,8 +367,8 @@ def label_breakers(tables: Tables, tie_table: RecordArray, evidence: RecordArray
             or (is_inferred and tables.buses[end.bus].is_unsettled)
         ):
             is_refuted = published & select_hypotheses(ends, index // 2, ALL_HYPOTHESES) == 0
-            is_refuted |= end.is_refuted or (end.may_be_cut and published & layout.BOTH_CLOSED == 0)
-            is_refuted |= end.is_doubted and far_end.report != OPEN  # Its flow has ended for no reported reason.
+            is_suspected = end.may_be_cut or (end.is_doubted and far_end.report != OPEN)
+            is_refuted |= end.is_refuted or (is_suspected and published & layout.BOTH_CLOSED == 0)
             target.reason = _NO_EVIDENCE if reported == UNREPORTED else _CONTRADICTED
             target.flags = _CONFLICT * (
                 reported != UNREPORTED and end.silence_us == 0 and (is_refuted or _is_opening_disputed(tables, index))

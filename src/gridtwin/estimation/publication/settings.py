@@ -40,6 +40,10 @@ class SettingLabeller:
         self._conflict_since_us = np.zeros(len(rows), np.int64)
         self._taps = np.flatnonzero(rows["kind"] == SettingKind.TAP_POSITION.value)
         self._tap_branches = (rows["element_index"][self._taps] - system.partition.branch_start[area]).tolist()
+        columns = system.grid.taps.shift_deg, system.grid.taps.ratio
+        self._is_adjustable = [
+            np.ptp([item[reports.table_rows[tap]] for item in columns], axis=1) > 0 for tap in self._taps
+        ]
         self._is_tap_critical, self._tap_test_period = np.zeros(len(self._taps), np.bool_), -1
         if len(rows) == 0:
             return
@@ -67,7 +71,10 @@ class SettingLabeller:
         """Call this after a solve. A live attempt keeps the results of the same TAP_TEST_INTERVAL_US."""
         period = as_of_us // TAP_TEST_INTERVAL_US if is_live else -1
         if not is_live or period != self._tap_test_period:
-            self._is_tap_critical[:] = [is_tap_critical(tables, structure, branch) for branch in self._tap_branches]
+            self._is_tap_critical[:] = [
+                is_tap_critical(tables, structure, *tap)
+                for tap in zip(self._tap_branches, self._is_adjustable, strict=True)
+            ]
         self._tap_test_period = period
 
     def add_settings(self, state: State, as_of_us: int, parameters: RecordArray = NO_PARAMETERS) -> State:
