@@ -12,6 +12,9 @@ comparable with the change clears it. An inferred flow that ends between two gat
 
 **Result.** In 85 random sequences with correct telemetry no gateway was distrusted. The tester had counted 10 of 92.
 
+**X9 again.** A second model-run test found, in process, a gateway distrusted although only other gateways measured the branches to which the flow
+had moved. Such a reading now counts only if it has reported since without a step (`tests/estimation/test_ended_flows.py`).
+
 **Left.** A gateway that reports both ends of the unmetered line, and shows no step, is still distrusted: a freeze explains that too (seed 200918).
 
 **Tests.** `tests/estimation/test_switching_sequences.py`, `test_a_gateway_stays_trusted_after_the_far_end_opens` and

@@ -15,7 +15,8 @@ and never explained by the other.
 
 **Cost.** A load that stops behind an unmetered tie now makes its breakers unknown until the next voltage reading, as inside an area.
 A trip with stuck statuses that no reading tells from a stopped load has unknown breakers, but no `conflict`. A worker of 0.3.0 sends no flags,
-so during an upgrade it explains nothing to its neighbours.
+so during an upgrade it explains nothing to its neighbours. The ties above a feeder that trips with stuck statuses are doubted too, as lines are
+(seed 371022: coverage 0.962 for 0.996).
 
 **Left.** A voltage of the same scan as the drop may precede the event, so the breakers are unknown until the next one. If none arrives
 within 13 s, they are unknown until power flows again.

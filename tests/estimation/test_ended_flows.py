@@ -64,3 +64,11 @@ def test_readings_that_a_guessed_opening_has_advanced_refute_no_status():
     assert not any(
         name.startswith("cb") for item in timeline.samples for name in timeline.list_rejected_sensors(item.state)
     )
+
+
+def test_a_gateway_stays_trusted_if_other_gateways_show_where_the_flow_has_moved():
+    omitted = [f"{part}{end}" for part in "pq" for end in ("7to", "4to", "5from")]
+    timeline = Timeline(create_ring_system(scanned_buses=[10], omitted=omitted))
+    timeline.advance(4.1)
+    timeline.switch_branch(7, False, (0,))
+    assert timeline.advance(7).buses["label"][timeline.find_bus(5), 0] == Label.OBSERVED

@@ -3,7 +3,16 @@
 import pytest
 
 from gridtwin.model.state import Label
-from tests.estimation.timeline import Timeline, create_ring_system, list_flow_sensors
+from tests.estimation.timeline import (
+    END_BUSES,
+    GENERATORS,
+    LOADS,
+    Timeline,
+    create_ring_system,
+    import_tables,
+    list_flow_sensors,
+    list_points,
+)
 
 CHORD_ID = 7
 UNMETERED_CHORD = [*list_flow_sensors(CHORD_ID), "p2", "q2", "p5", "q5"]
@@ -81,3 +90,18 @@ def test_a_constant_departure_from_the_schedules_leaves_no_doubt(system):
     timeline.advance(4)
     timeline.change_load(6, 8)
     assert timeline.advance(18).breakers["label"][timeline.find_breaker(CHORD_ID, 0)] == Label.OBSERVED
+
+
+def test_a_load_step_that_no_opening_would_explain_leaves_no_doubt():
+    """The step has the size of the flow in each of two parallel transformers, either of which would take over."""
+    rows = [
+        f"{name},g{bus},{kind},{element_id},{side},{sigma},periodic,{10 if name == 'v10' else ''},"
+        for name, (bus, kind, element_id, side, sigma) in list_points().items()
+        if kind == "breaker" or (sigma and bus not in (2, 3, 7))
+    ]
+    lines = [(*buses, 0.01, 0.1 if buses == (3, 7) else 0.05, 0, 0) for buses in [*END_BUSES.values(), (3, 7)]]
+    timeline = Timeline(import_tables(LOADS | {2: (70, 9)}, GENERATORS, lines, rows, 1))
+    timeline.advance(4)
+    timeline.change_load(3, 18)
+    timeline.change_load(2, -8)
+    assert (timeline.advance(16).breakers["label"] == Label.OBSERVED).all()

@@ -182,7 +182,7 @@ def _has_missed_opening(search: Search, end: int) -> bool:
         is_comparable = causes["step_size"] > parameters.COMPARABLE_RATIO * far["switched_flow"]
         is_witness &= is_comparable.any()  # The report alone may be false.
         age_us, size = far["change_age_us"], far["switched_flow"]
-        is_witness &= _must_show_opening(hypotheses, end)
+        is_witness &= _must_show_opening(hypotheses, end, int(age_us))
     elif len(causes) and far["report"] != OPEN and not _may_be_stopped_injection(hypotheses, end):
         cause = causes[(causes["step_size"] / causes["sensor_sigma"]).argmax()]
         age_us, size = cause["step_age_us"], cause["step_size"]
@@ -195,9 +195,15 @@ def _has_missed_opening(search: Search, end: int) -> bool:
     return bool(is_remembered and is_witness.any() and not _has_responded(hypotheses, gateway, causes, int(age_us)))
 
 
-def _must_show_opening(hypotheses: Hypotheses, end: int) -> bool:
-    """Return whether a reading must step with the flow of `end`, which could otherwise move to an unmeasured branch."""
-    region, has_reading = hypotheses.region, hypotheses.has_reading[:, 0]
+def _must_show_opening(hypotheses: Hypotheses, end: int, age_us: int) -> bool:
+    """Return whether the gateway of `end` must show that the flow of `end` ended `age_us` ago.
+
+    The flow could move to any branch that the gateway does not measure, unless another gateway has seen no step there.
+    """
+    region, readings = hypotheses.region, hypotheses.evidence.readings[:, 0]
+    has_stepped = (readings["step_size"] > 0) & (readings["step_age_us"] - parameters.EVENT_SPREAD_US < age_us)
+    is_own = readings["gateway"] == hypotheses.evidence.ends["gateway"][end]
+    has_reading = hypotheses.has_reading[:, 0] & (is_own | ((readings["confirmed_age_us"] < age_us) & ~has_stepped))
     others = np.setdiff1d(np.flatnonzero(region.layout.end_bus == region.layout.end_bus[end]), [end])
     far_ends, has_flow = others ^ (others < 2 * region.branch_count), has_reading[2 * region.bus_count :]
     return bool(has_flow[end] or (has_flow[others] | has_flow[far_ends]).all())

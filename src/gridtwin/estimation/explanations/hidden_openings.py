@@ -3,10 +3,13 @@
 Such a flow is invented, and so are the injections that feed it. They step, and depart from their schedules, by as much.
 """
 
+from dataclasses import replace
+
 import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray, Int64Array, RecordArray
 from gridtwin.estimation import parameters
+from gridtwin.estimation.explanations.equations import OPEN_BRANCH
 from gridtwin.estimation.explanations.protection import bound_errors, find_near_branches, measure_departures
 from gridtwin.estimation.explanations.region import Region
 from gridtwin.estimation.explanations.score import Analysis
@@ -17,6 +20,17 @@ from gridtwin.estimation.network.layout import Tables
 _NEVER_US = np.iinfo(np.int64).max
 SUSPICION_TIMEOUT_US = 3 * parameters.STEP_MEMORY_US
 """A refuted suspicion outlasts the baselines from before the refutation, which would hide a second opening."""
+
+
+def _is_departure_explained(search: Search, closed: Analysis, branch: int) -> bool:
+    """Return whether the injections fit their schedules better if `branch` is open. Its flow may just move instead."""
+    models = closed.assumptions.models.copy()
+    models[branch] = OPEN_BRANCH
+    assumptions = replace(closed.assumptions, models=models)
+    opened = search.scorer.analyze(assumptions, search.scorer.solve(assumptions, closed.fit.point))
+    departures, variances = measure_departures(search, closed)
+    gains = (departures**2 - measure_departures(search, opened)[0] ** 2)[departures != 0] / variances[departures != 0]
+    return bool(not opened.fit.is_converged or gains.sum() > parameters.RIVAL_SIGMAS**2 / 2)
 
 
 class HiddenOpeningDetector:
@@ -118,6 +132,7 @@ class HiddenOpeningDetector:
         is_possible = is_matching.any(axis=2).all(axis=1)
         is_invented = is_possible & is_evident.any(axis=(1, 2))
         is_invented &= (step_ages_us >= 0) | (was_doubted | was_suspected)[branches]
+        is_invented[is_invented] = [_is_departure_explained(search, analysis, item) for item in branches[is_invented]]
 
         flow_variances = analysis.variances[2 * (region.bus_count + branches), 0]
         noise_variances = (search.scorer.tolerances[branches] / parameters.EQUATION_TOLERANCE_RATIO) ** 2

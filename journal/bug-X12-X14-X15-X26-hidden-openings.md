@@ -1,4 +1,4 @@
-# X12, X14, X15: The doubt about a hidden opening was lost, never began, or never ended
+# X12, X14, X15, X26: The doubt about a hidden opening was lost, never began, or never ended
 
 **Found by** an independent, model-run test of the fixes of E3. An unmetered line between unmetered loads trips with both statuses stuck.
 The estimate keeps it closed, and invents its flow and both injections.
@@ -8,6 +8,7 @@ The estimate keeps it closed, and invents its flow and both injections.
 | X12 | After a failover the line was closed again, without end. An outage of the gateways nearby did the same. | The doubt passed only from one conclusion to the next. | The suspected buses are kept until an estimate refutes the opening, and are in the checkpoint. So are the changes that await a search. |
 | X15 | Without slow sensors the line was never doubted. | Only a search tests for this, and nothing leaves a residual. | A change of an unmetered injection beside such a line requests a search. |
 | X14 | A regression: an unrelated step left a closed line unknown while two loads differed from their schedules. | Any step nearby began the doubt. | The injections must have moved by the line's flow since an estimate from before the step. |
+| X26 | One unmetered load stepped, or a generator tripped, and closed breakers nearby stayed unknown. | Any departure of about a branch's flow counted, even if its opening would move no injection. | The region is solved with the branch open. The injections must then fit their schedules better. |
 
 **Failed attempt.** A checkpoint with only the concluded suspicions lost a trip that the last version before the failover had already estimated.
 
