@@ -5,8 +5,10 @@
 | ID | How it showed | Cause | Fix |
 |---|---|---|---|
 | X13 | An unmetered tie tripped with stuck statuses. It stayed closed, and the dead bus live. | Only the inferred flows inside an area were followed. | Each area follows its own end of a tie. The drop of another tie explains nothing by itself any more. |
-| X24 | A load stopped. Both correct statuses were rejected for a scan period, with two alarms. | A mere doubt had the flag `conflict`. A later scan of the other end renewed the doubt. | The flag needs readings that refute a closed branch. The first drop at either end dates the event. |
+| X24 | A load stopped. Both correct statuses were rejected for a scan period, with two alarms. | A mere doubt had the flag `conflict`. A later scan of the other end renewed the doubt. | The flag needs readings that refute a closed branch, or later flows on both sides of it. The first drop at either end dates the event. |
 | | A load stopped behind a metered tie. One correct status stayed rejected without end. | Its area could not see the live bus beyond the tie. | Four flags of the tie's record say that its flow has ended, and what the idle branches beyond it lead to. |
+
+**Failed attempt.** Flagging only a refuted report lost the conflict of a meshed line in `test_breakers.py`.
 
 **Rejected design.** If each area detected the drop in the flow that the other publishes, a flow near the threshold would be doubted by one
 and never explained by the other.

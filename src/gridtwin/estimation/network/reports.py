@@ -17,7 +17,7 @@ from gridtwin.estimation.compilation import (
     widen_integer,
 )
 from gridtwin.estimation.measurements.inferred_flows import TIE_DROP_MEMORY_US
-from gridtwin.estimation.measurements.readings import is_determined, is_rejected, is_usable
+from gridtwin.estimation.measurements.readings import is_determined, is_rejected, is_significant, is_usable
 from gridtwin.estimation.network.breakers import (
     Flow,
     check_flows,
@@ -57,6 +57,8 @@ from gridtwin.model.frame import NO_AGE_US, Evidence, QuantityFlag
 from gridtwin.model.sensors import MAX_READING_AGE_US
 
 _SCANNED = int(QuantityFlag.SCANNED)
+_REACHES_LATER_FLOW = 1
+"""Accompanies the TIE_DROP_FLAGS of `_trace_drop`, within one area."""
 _OUTDATED = int(Evidence.EXPIRED), int(Evidence.SEQUENCE_GAP)
 
 
@@ -136,6 +138,10 @@ def _trace_drop(tables: Tables, index: int, bus_index: int, as_of_us: int) -> in
                         is_idle and has_dropped(tables, remote, since_us)
                     )
                 flags = (flags | beyond) & ~TIE_REACHES_NO_FLOW | flags & beyond
+                is_later = tables.facts[2 * (tables.flow_start + other)].time_us >= dropped_at_us
+                flags |= _REACHES_LATER_FLOW * (
+                    is_later and is_significant(tables.rows[2 * (tables.flow_start + other)])
+                )
                 is_growing |= is_idle and not is_reached[far_end.bus]
                 is_reached[far_end.bus] |= is_idle
     return flags
@@ -187,9 +193,12 @@ def _may_be_stuck(tables: Tables, index: int, as_of_us: int) -> bool:
     if not has_dropped(tables, near, since_us):
         return bool(end.is_doubted)
     # What explains a drop may be reported after it, so this is decided again for as long as the step is remembered.
+    flags = _trace_drop(tables, near, widen_integer(end.bus), as_of_us)
+    far_flags = _trace_drop(tables, near, widen_integer(end.far_bus), as_of_us)
+    end.is_between_flows = flags & far_flags & _REACHES_LATER_FLOW != 0
     return not (
-        _is_drop_explained(_trace_drop(tables, near, widen_integer(end.bus), as_of_us))
-        or _is_drop_explained(_trace_drop(tables, near, widen_integer(end.far_bus), as_of_us))
+        _is_drop_explained(flags)
+        or _is_drop_explained(far_flags)
         or _is_drop_explained(widen_integer(far_end.drop_flags))
     )
 
@@ -249,6 +258,7 @@ def void_doubted_reports(tables: Tables, breakers: RecordArray, as_of_us: int, i
         if end.is_doubted or end.report == CLOSED:
             is_suspected = _may_be_stuck(tables, index, as_of_us)
             end.is_doubted = is_suspected and not _has_operated(tables, index) and _may_be_open(tables, index)
+        end.is_between_flows &= end.is_doubted
     for end in ends:
         if end.is_doubted or end.is_refuted:
             end.report, end.change_age_us = UNREPORTED, NO_AGE_US
