@@ -19,3 +19,5 @@ had moved. Such a reading now counts only if it has reported since without a ste
 
 **Tests.** `tests/estimation/test_switching_sequences.py`, `test_a_gateway_stays_trusted_after_the_far_end_opens` and
 `test_a_load_that_stops_behind_an_unmetered_line_discredits_no_gateway`.
+
+The first of these tests fails with `freezes.py` from before 0328d05, which fixed X9.
