@@ -7,7 +7,12 @@ In each case, silent gateways left a closed breaker `open` by a crew report.
 |---|---|
 | The suppression of one sensor also discounted the breaker's other sensor | It covers one sensor. A disputed report applies only if all are suppressed, or the newest good reading agrees. |
 | A late operation left the table's 12 buckets after 6 s of scans, so the report was only disputed. So was one over 35 minutes late. | The table keeps the time of each sensor's last change, and its age saturates below "none" |
+| Flows that arrive late reach no version | History nodes estimate the state at the newest unused readings of the branch's gateways, and mark the report |
 
-**Test.** The last three in `tests/telemetry/test_evidence.py`.
+**Test.** The last three in `tests/telemetry/test_evidence.py`, and `test_flows_that_arrive_late_overrule_only_a_wrong_report`.
 
 **Cost.** 24 bytes for each status sensor on a log node. A mark does not name its sensor, so an operator must also suppress a silent second sensor.
+Each history node lists every shard's overrides once a second, and estimates a past state for each review. Not measured at full size.
+
+**Remains.** Late flows end a report only after their review, which needs a history node. Only a gateway's newest time is reviewed, and a log node
+that restarts over 16 s later has forgotten it: `tests/known_bugs/test_core.py`. The scan of J6 could recover it; that was not built.

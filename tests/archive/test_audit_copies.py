@@ -95,3 +95,23 @@ async def test_a_backup_keeps_the_records_of_a_replaced_disk(nodes, tmp_path):
     trails = await run._copy_audit_files(earlier)
     data = b"".join(backup.read_file(checksum) for files in trails.values() for checksum in files.values())
     assert sorted(record.id for record in audit_files._decode_backwards(data)) == list("abcd")
+
+
+@pytest.mark.parametrize("new_ids", ["e", "efgh"])
+async def test_both_branches_of_a_rolled_back_trail_reach_both_nodes(nodes, new_ids):
+    nodes.start_node(0)
+    await nodes.append_records(0, "a")
+    nodes.logs[0]._trails.get_own_name()
+    shutil.copytree(nodes.directory / "api-0", nodes.directory / "image")
+    await nodes.append_records(0, "bcd")
+    nodes.start_node(1)
+    await nodes.wait_for_local_records(1, list("dcba"))
+    for index in (0, 1):
+        await nodes.stop_node(index)
+    shutil.move(nodes.directory / "api-0", nodes.directory / "removed")
+    shutil.move(nodes.directory / "image", nodes.directory / "api-0")
+    nodes.start_node(0)
+    await nodes.append_records(0, new_ids)
+    nodes.start_node(1)
+    for index in (0, 1):
+        await nodes.wait_for_local_records(index, list(f"abcd{new_ids}")[::-1])

@@ -145,8 +145,8 @@ async def test_a_reading_that_a_moved_gateway_sends_again_counts_once(systems, l
     catalog = layout.catalog
     old_key, new_key = catalog.find_gateway_keys("probe")
 
-    def create_gateway_entry(key, offsets_us):
-        columns = np.broadcast_arrays(np.arange(3), time_us + np.array(offsets_us)[:, None], 0.5)
+    def create_gateway_entry(key, offsets_us, value=0.5):
+        columns = np.broadcast_arrays(np.arange(3), time_us + np.array(offsets_us)[:, None], value)
         (batch,) = create_batches(*(column.ravel() for column in columns))
         payload = store_batches(GatewayPoints(system), [encode_batch(batch, 0, get_time_us(2))], [key], 2)
         return Entry(0, 0, time_us, time_us + 9, payload)
@@ -172,6 +172,13 @@ async def test_a_reading_that_a_moved_gateway_sends_again_counts_once(systems, l
     arguments = [new_key], time_us, time_us + 4, 2
     expected = await create_queries(create_gateway_entry(old_key, [0, 1, 2, 3])).compute_digests(*arguments)
     assert (await queries.compute_digests(*arguments)).tolist() == expected.tolist()
+
+    queries = create_queries(create_gateway_entry(old_key, [0, 1]), create_gateway_entry(new_key, [1, 2], 0.75))
+    pages = [await queries.read_readings(sensors, time_us, time_us + 9, limit)]
+    while pages[-1].next_after:
+        pages.append(await queries.read_readings(sensors, time_us, time_us + 9, limit, pages[-1].next_after))
+    assert [flag for page in pages for flag in page.readings["is_conflict"]] == [False] * 3 + [True] * 6 + [False] * 3
+    assert not len((await queries.read_readings(sensors, time_us + 5, time_us + 9, limit)).readings)
 
 
 def test_a_layout_of_some_areas_gives_the_same_frames(systems):

@@ -121,6 +121,34 @@ async def test_an_operation_before_a_long_restart_overrules_an_earlier_report(si
     assert get_whole_state(await site.client.get_update(version=await sending)).breakers[0]["label"] == Label.UNKNOWN
 
 
+async def send_analog_readings(site, time_us):
+    sensors = np.flatnonzero(site.system.sensors.kind != SensorKind.BREAKER)
+    values = create_case(site.system).value[sensors]
+    await send_readings(site.supervisor, site.system, sensors, np.full(len(sensors), time_us), values)
+
+
+async def report_loaded_breaker_open(site):
+    """Return the index of the breaker with the largest flow, which then has the newest report."""
+    breakers = site.system.breakers
+    breaker = int(np.abs(create_case(site.system).branch_truth[breakers.branch_index, 0]).argmax())
+    sensor_id = site.system.sensors.id[breakers.sensor_index[breaker]].decode()
+    await site.client.report_breaker(sensor_id, "open", reason="seen on site", duration_s=3600)
+    return breaker
+
+
+async def test_flows_that_arrive_late_overrule_only_a_wrong_report(site):
+    await site.client.report_breaker(site.sensor_ids[0], "closed", reason="seen on site", duration_s=3600)
+    breaker, time_us = await report_loaded_breaker_open(site), get_system_time_us() + 500_000
+    await asyncio.sleep(7)
+    await send_analog_readings(site, time_us)
+    async with asyncio.timeout(TIMEOUT_S):
+        while not (await site.client.list_overrides())[-1].overruled_at:
+            await asyncio.sleep(0.2)
+    await wait_for_complete_version(site.supervisor)
+    breakers = get_whole_state(await site.client.get_update()).breakers
+    assert (breakers[breaker]["label"], breakers[0]["reason"]) == (Label.UNKNOWN, Reason.OVERRIDE)
+
+
 async def test_a_disputed_report_applies_in_an_outage_only_if_the_sensor_is_suppressed(site):
     async with asyncio.timeout(TIMEOUT_S):
         await site.send_positions(Position.CLOSED)

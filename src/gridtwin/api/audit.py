@@ -16,7 +16,7 @@ import structlog
 
 from gridtwin.api.audit_files import AuditQuery, merge_records
 from gridtwin.api.audit_trails import AuditTrails
-from gridtwin.errors import GridtwinError, UnavailableError
+from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
 from gridtwin.log.archive import SCRUB_INTERVAL_FACTOR, open_archive_objects, require_safe_archive
 from gridtwin.log.object_stores import VerifiedObjects
 from gridtwin.log.segment import CorruptSegmentError
@@ -65,6 +65,8 @@ class ReadAuditTrail(msgspec.Struct):
 
     trail_name: str
     position: tuple[int, int]
+    checksum: int | None = None
+    """From the caller's `AuditFiles.compute_checksum`."""
 
 
 class AuditRecords(msgspec.Struct):
@@ -97,7 +99,10 @@ class AuditLog:
         )
         register(ListAuditTrails, lambda _: _read_in_thread(self._trails.list_positions))
         register(
-            ReadAuditTrail, lambda item: _read_in_thread(lambda: open_trail(item.trail_name).read_from(item.position))
+            ReadAuditTrail,
+            lambda item: _read_in_thread(
+                lambda: self._trails.read_trail(item.trail_name, item.position, item.checksum)
+            ),
         )
 
     async def run_archiving(self) -> None:
@@ -118,9 +123,15 @@ class AuditLog:
         positions = await client.call(ListAuditTrails(), dict[str, tuple[int, int]], COPY_TIMEOUT_S)
         for name, end_position in positions.items():
             if (files := await asyncio.to_thread(self._trails.open_trail, name)) is self._trails.own_files:
+                if await asyncio.to_thread(files.get_position) < end_position:
+                    await asyncio.to_thread(self._trails.abandon_name, name)
                 continue
             while (position := await asyncio.to_thread(files.get_position)) < end_position:
-                data = await client.call(ReadAuditTrail(name, position), bytes, COPY_TIMEOUT_S)
+                request = ReadAuditTrail(name, position, await asyncio.to_thread(files.compute_checksum, position))
+                try:
+                    data = await client.call(request, bytes, COPY_TIMEOUT_S)
+                except InvalidInputError:  # The copies have diverged, and each node keeps its own.
+                    break
                 if not data and position[0] == end_position[0]:
                     break
                 await asyncio.to_thread(files.append_copy, position, data)

@@ -109,6 +109,10 @@ class AuditFiles:
         with self._lock:
             return self._get_next_number(), self._path.stat().st_size if self._path.exists() else 0
 
+    def compute_checksum(self, position: tuple[int, int]) -> int:
+        """Return that of the part of the file before `position`."""
+        return xxh3_64_intdigest(self.read_from((position[0], 0))[: position[1]])
+
     def read_from(self, position: tuple[int, int]) -> bytes:
         """Return the rest of the file at `position`."""
         number, offset = position

@@ -55,6 +55,21 @@ class AuditTrails:
                 self._own_name = f"{trail_id}/{self._directory.name}"
             return self._own_name
 
+    def abandon_name(self, name: str) -> None:
+        """If the own files have `name`, give them a new one: they have gone back in time, and a peer has the rest."""
+        with self._lock:
+            if name == self.get_own_name():
+                (self._directory / ID_FILE_NAME).unlink(missing_ok=True)
+                self._own_name = ""
+
+    def read_trail(self, name: str, position: tuple[int, int], checksum: int | None) -> bytes:
+        """Return the rest of the file at `position`, provided that it continues a copy with `checksum`."""
+        files = self.open_trail(name)
+        if checksum not in (None, files.compute_checksum(position)):
+            self.abandon_name(name)
+            raise InvalidInputError(f"trail_name={name!r} differs from the caller's copy before {position=}")
+        return files.read_from(position)
+
     def open_trail(self, name: str) -> AuditFiles:
         """The empty name is that of the node's own trail too."""
         return self.own_files if not name or name == self.get_own_name() else self._open_copy(name)

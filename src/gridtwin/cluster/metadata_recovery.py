@@ -5,7 +5,6 @@ as does the index of stored answers.
 """
 
 import asyncio
-import time
 from functools import partial
 from pathlib import Path
 
@@ -18,6 +17,7 @@ from gridtwin.log.blobs import SUMMARY_TIMEOUT_S, BlobRef, GetBlob, GetShardSumm
 from gridtwin.log.membership import fetch_membership, store_membership
 from gridtwin.metadata.store import MetadataStore
 from gridtwin.protocol.rpc import RpcClient, RpcPool, call_hedged
+from gridtwin.runtime.clock import ClusterClock
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.runtime.credentials import PUBLIC_ROLES, CredentialRecord, CredentialRegistry, GetCredentialRecords
 from gridtwin.runtime.files import write_file_atomically
@@ -76,8 +76,9 @@ async def restore_metadata(
     cached_records = await asyncio.gather(
         *(_fetch_credential_records(node, peers) for node in config.nodes if node.role in PUBLIC_ROLES)
     )
+    time_ms = await _fetch_cluster_time_us(config, peers) // 1000
     await registry.restore_records(
-        store, [item for group in (snapshot.credential_records, *cached_records) for item in group]
+        store, [item for group in (snapshot.credential_records, *cached_records) for item in group], time_ms
     )
     for key, value in (*(await _fetch_answer_buckets(summaries)).items(), *snapshot.answer_buckets.items()):
         entry = await store.get(key)
@@ -90,9 +91,21 @@ async def restore_metadata(
             await store.compare_and_swap(ALARM_HEAD_KEY, entry.revision, None) is not None, "the alarm list"
         )
     # Workers refuse a term below one that they have seen. A takeover adds 1, so the time in ms exceeds every term.
-    head = Head(time.time_ns() // 1_000_000, manifest, is_successor_lost=True, skipped_version=tag + 1)
+    head = Head(time_ms, manifest, is_successor_lost=True, skipped_version=tag + 1)
     _require_written(await store.compare_and_swap(HEAD_KEY, 0, encode_record(head)) is not None, "the head")
     return manifest.version
+
+
+async def _fetch_cluster_time_us(config: ClusterConfig, peers: RpcPool) -> int:
+    """Return this machine's time only if no two reachable nodes agree."""
+    clock = ClusterClock()
+    task = asyncio.create_task(clock.follow(config, peers))
+    try:
+        await asyncio.sleep(0)  # `verify_time` samples only while `follow` runs.
+        await clock.verify_time()
+    finally:
+        task.cancel()
+    return clock.get_time_us()
 
 
 def _require_written(is_written: bool, subject: str) -> None:

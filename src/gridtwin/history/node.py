@@ -15,6 +15,7 @@ from gridtwin.estimation import warmup as estimation_warmup
 from gridtwin.history import breaker_index, messages
 from gridtwin.history.changes import describe_late_readings, list_value_changes
 from gridtwin.history.events import create_event_report
+from gridtwin.history.late_flows import LateFlowReviewer
 from gridtwin.history.position_changes import StatusSensors
 from gridtwin.history.provenance import ProvenanceSources
 from gridtwin.history.retirements import RetirementReader
@@ -53,6 +54,7 @@ class HistoryWorker:
         self._reader = VersionReader(context, blobs)
         self._scans = ScanClient(shards)
         self._states = PastStates(context.system, self._reader, AnswerStore(context.metadata, blobs), self._scans)
+        self._late_flows = LateFlowReviewer(context, shards, self._reader, self._states)
         self._retirements = RetirementReader(context.models)
         self._open_query_counts: Counter[str] = Counter()
         context.server.register(messages.GetHistoryLoad, self._get_load)
@@ -64,7 +66,7 @@ class HistoryWorker:
         context.add_status("history", lambda: {"queued_state_count": self._states.open_count})
 
     async def run(self) -> None:
-        await asyncio.gather(*map(self._keep_indexing, range(self._context.config.shard_count)))
+        await asyncio.gather(self._late_flows.run(), *map(self._keep_indexing, range(self._context.config.shard_count)))
 
     async def _keep_indexing(self, shard: int) -> None:
         while True:

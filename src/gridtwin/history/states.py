@@ -105,6 +105,11 @@ class PastStates:
         pairs = zip(encoded.keyframes, encoded.deltas, strict=True)
         return [decode_state(decode_keyframe(keyframe), delta) for keyframe, delta in pairs]
 
+    async def compute_unstored_state(self, manifest: Manifest, time_us: int, area: int) -> State:
+        """Return a state that no client sees, and that therefore needs neither storage nor quota."""
+        encoded = decode_record(await self._compute_answer(None, manifest, time_us), EncodedAreas)
+        return decode_state(decode_keyframe(encoded.keyframes[area]), encoded.deltas[area])
+
     def _start_task(self, owner: str, key: str, manifest: Manifest, time_us: int) -> None:
         if len(self._tasks) >= MAX_OPEN_STATE_COUNT:
             raise UnavailableError(f"{MAX_OPEN_STATE_COUNT} past states are queued, which is the limit", RETRY_DELAY_S)
@@ -123,7 +128,7 @@ class PastStates:
         del self._tasks[key]
         self._owner_counts -= Counter([owner])
 
-    async def _compute_answer(self, key: str, manifest: Manifest, time_us: int) -> bytes:
+    async def _compute_answer(self, key: str | None, manifest: Manifest, time_us: int) -> bytes:
         times_s = [time.monotonic()]
         async with self._semaphore:
             times_s.append(time.monotonic())
@@ -150,7 +155,7 @@ class PastStates:
             times_s.append(time.monotonic())
         if len(estimate.areas) == self._area_count:
             self._schedule_release()
-        stored = await self._answers.put_answer(key, encode_record(answer))
+        stored = encode_record(answer) if key is None else await self._answers.put_answer(key, encode_record(answer))
         durations_s = dict(zip(STAGES, np.diff([*times_s, time.monotonic()]).round(3).tolist(), strict=True))
         for stage, duration_s in durations_s.items():
             STAGE_SECONDS.labels(stage).observe(duration_s)

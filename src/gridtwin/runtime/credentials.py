@@ -240,11 +240,11 @@ class CredentialRegistry:
         """Invalidate every credential of `name`. Each node applies this within its refresh interval."""
         await self._write_next_generation(store, "gateway" if is_gateway else "viewer", name, is_revoked=True)
 
-    async def restore_records(self, store: MetadataStore, records: list[CredentialRecord]) -> None:
-        """Write the latest of `records` for each name, unless `store` has a later one."""
+    async def restore_records(self, store: MetadataStore, records: list[CredentialRecord], time_ms: int = 0) -> None:
+        """Write the latest of `records` for each name, unless `store` has a later one. `time_ms` is cluster time."""
         await self.refresh_if_changed(store)
         self._merge(records)
-        await _raise_min_generation(store, time.time_ns() // 1_000_000)
+        await _raise_min_generation(store, max(time_ms, time.time_ns() // 1_000_000))
         for subject, record in self._records.items():
             entry = await store.get(_RECORD_PREFIX + subject)
             revision = entry.revision if entry else 0

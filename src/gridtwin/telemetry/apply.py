@@ -241,6 +241,8 @@ def add_payload(
             if header["newest_offset_us"] >= 0:
                 batch_time_us = header["base_time_us"] + header["newest_offset_us"]
                 newest_time_us = max(newest_time_us, batch_time_us)
+                times_us, gateway = table.gateway_event_time_us, header["gateway_index"]
+                times_us[gateway] = max(times_us[gateway], batch_time_us)
                 if batch_time_us <= area_as_of_us[area]:
                     due_count = _apply_batch(table, payload, offset, 0, area_as_of_us[area], due_count)
                 else:

@@ -53,6 +53,14 @@ class RelayWatermark(msgspec.Struct, frozen=True):
     shard: int
 
 
+class EventTimesRequest(msgspec.Struct, frozen=True):
+    """Answered with the newest event time, not marked FUTURE, of each of `gateways`, or 0."""
+
+    gateways: list[int]
+    """Rows of the model with `model_hash`."""
+    model_hash: str
+
+
 class IntervalsRequest(msgspec.Struct, frozen=True):
     """Answered with a list of ReportedIntervals, for each gateway of the shard."""
 

@@ -22,7 +22,12 @@ from gridtwin.telemetry import messages
 from gridtwin.telemetry.override_keys import convert_from_stored, convert_to_stored, get_override_area
 from gridtwin.telemetry.overrides import Override, OverrideSelection, get_target_sensor, validate_override
 from gridtwin.telemetry.pages import PageCursor, create_cursor, is_after_cursor, select_after_cursor, truncate_page
-from gridtwin.telemetry.resent import compute_checksum, find_resent_readings, has_moved_gateway
+from gridtwin.telemetry.resent import (
+    compute_checksum,
+    find_conflicting_readings,
+    find_resent_readings,
+    has_moved_gateway,
+)
 
 SCAN_TIMEOUT_S = 600.0
 SCAN_HEDGE_DELAY_S = 20.0
@@ -88,8 +93,14 @@ class TelemetryQueries:
         if after is not None and start_us <= after[0] < end_us:
             same_time = await self._read_stored_page(sensors, after[0], after[0] + 1, messages.MAX_PAGE_READING_COUNT)
             earlier = same_time.readings[~is_after_cursor(same_time.readings, after)]
-        is_resent = find_resent_readings(self.catalog, np.concatenate([earlier, page.readings]))
-        return ReadingPage(page.readings[~is_resent[len(earlier) :]], page.next_after)
+        later = page.readings[:0]
+        if (end := page.next_after) is not None:
+            same_time = await self._read_stored_page(sensors, end[0], end[0] + 1, messages.MAX_PAGE_READING_COUNT, end)
+            later = same_time.readings
+        readings = np.concatenate([earlier, page.readings, later])
+        readings["is_conflict"] |= find_conflicting_readings(self.catalog, readings)
+        rows = slice(len(earlier), len(earlier) + len(page.readings))
+        return ReadingPage(readings[rows][~find_resent_readings(self.catalog, readings)[rows]], page.next_after)
 
     async def _read_stored_page(
         self,
@@ -206,16 +217,16 @@ class TelemetryQueries:
     ) -> list[Override]:
         """Return those in force whose `get_target_sensor` is `sensor_index`."""
         shard = int(self._gateway_shard[self._system.sensors.gateway_index[sensor_index]])
-        return (await self._fetch_overrides(shard, as_of_us, selection)).get(sensor_index, [])
+        return (await self.fetch_shard_overrides(shard, as_of_us, selection)).get(sensor_index, [])
 
     async def list_overrides(self, as_of_us: int, selection: OverrideSelection = "active") -> list[Override]:
         """Return those in force at `as_of_us`, oldest first."""
         shards = range(self._shards.shard_count)
-        groups = await asyncio.gather(*(self._fetch_overrides(shard, as_of_us, selection) for shard in shards))
+        groups = await asyncio.gather(*(self.fetch_shard_overrides(shard, as_of_us, selection) for shard in shards))
         overrides = (item for group in groups for items in group.values() for item in items)
         return sorted(overrides, key=lambda item: item.created_at_us)
 
-    async def _fetch_overrides(
+    async def fetch_shard_overrides(
         self, shard: int, as_of_us: int, selection: OverrideSelection
     ) -> dict[int, list[Override]]:
         """Return them by target sensor. The request names the model, because a moved sensor's key differs in others."""
@@ -298,10 +309,10 @@ class CoalescingQueries(TelemetryQueries):
         super().__init__(system, shard_client)
         self._requests: dict[tuple[int, int, OverrideSelection], asyncio.Task[dict[int, list[Override]]]] = {}
 
-    async def _fetch_overrides(
+    async def fetch_shard_overrides(
         self, shard: int, as_of_us: int, selection: OverrideSelection
     ) -> dict[int, list[Override]]:
         if (key := (shard, as_of_us, selection)) not in self._requests:
-            self._requests[key] = asyncio.create_task(super()._fetch_overrides(*key))
+            self._requests[key] = asyncio.create_task(super().fetch_shard_overrides(*key))
             self._requests[key].add_done_callback(lambda _: self._requests.pop(key))
         return await asyncio.shield(self._requests[key])

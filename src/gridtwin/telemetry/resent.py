@@ -23,11 +23,23 @@ def has_moved_gateway(catalog: PointCatalog, sensor_keys: Int64Array) -> bool:
     return len(np.unique(catalog.gateways.id[gateway_keys])) < len(gateway_keys)
 
 
-def find_resent_readings(catalog: PointCatalog, readings: RecordArray) -> BoolArray:
-    """Mark each row of STORED_READING_DTYPE that repeats an earlier row under another key."""
+def _list_contents(catalog: PointCatalog, readings: RecordArray) -> Int64Array:
+    """Return each reading's identity, independent of keys, in three columns, and the bits of its value in a fourth."""
     gateway_keys, wire_index = _locate_sensors(catalog, readings["sensor_index"])
     gateway = np.unique(catalog.gateways.id, return_inverse=True)[1][gateway_keys]
-    contents = np.stack([readings["event_time_us"], gateway, wire_index, readings["value"].view("<u4")], axis=1)
+    return np.stack([readings["event_time_us"], gateway, wire_index, readings["value"].view("<u4")], axis=1)
+
+
+def find_conflicting_readings(catalog: PointCatalog, readings: RecordArray) -> BoolArray:
+    """Mark each row of STORED_READING_DTYPE whose identity has another value in `readings`, under any key."""
+    contents, content_index = np.unique(_list_contents(catalog, readings), axis=0, return_inverse=True)
+    identity_index = np.unique(contents[:, :3], axis=0, return_inverse=True)[1].ravel()
+    return np.bincount(identity_index)[identity_index[content_index.ravel()]] > 1
+
+
+def find_resent_readings(catalog: PointCatalog, readings: RecordArray) -> BoolArray:
+    """Mark each row of STORED_READING_DTYPE that repeats an earlier row under another key."""
+    contents = _list_contents(catalog, readings)
     is_resent = np.ones(len(readings), np.bool_)
     is_resent[np.unique(contents, axis=0, return_index=True)[1]] = False
     return is_resent

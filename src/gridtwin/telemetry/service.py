@@ -98,6 +98,7 @@ class FrameService:
         server.register(messages.FramesRequest, self._handle_frames)
         server.register(messages.LagNotice, self._extend_lag)
         server.register(messages.WatermarkRequest, lambda _: self._get_complete_table().newest_event_time_us)
+        server.register(messages.EventTimesRequest, self._list_event_times)
         server.register(messages.IntervalsRequest, self._list_intervals)
         server.register(messages.OverridesRequest, self._list_overrides)
         server.register(messages.ReadingsRequest, self._read_readings)
@@ -275,6 +276,10 @@ class FrameService:
             return None
         indices = table.layout.catalog.gateway_index[gateway_key : gateway_key + 1]
         return int(table.intervals[indices[indices >= 0], 0, 1].max(initial=0)) or None
+
+    def _list_event_times(self, request: messages.EventTimesRequest) -> list[int]:
+        table = self._get_complete_table(model_hash=request.model_hash)
+        return list(table.arrays.gateway_event_time_us[request.gateways].tolist())
 
     def _list_intervals(self, _: messages.IntervalsRequest) -> list[messages.ReportedIntervals]:
         table = self._get_complete_table()

@@ -54,8 +54,11 @@ class HeadWriter:
         if self.revision != revision:
             raise TermLostError(f"the head has term={self.head.term}")
 
-    async def start_term(self) -> None:
-        """Increment the term, which makes every earlier commit that is still in flight fail."""
+    async def start_term(self, worker_term: int = 0) -> None:
+        """Increment the term, which makes every earlier commit that is still in flight fail.
+
+        `worker_term` is the highest that a worker has seen. A head that was restored with a wrong clock can be lower.
+        """
         await self._witness.require_informed(timeout_s=0.0)
         await self._witness.refresh_from_log()
         if self.revision == 0 or self.head.get_newest_version() < self._witness.version:
@@ -67,7 +70,7 @@ class HeadWriter:
         seen_version = max(self._witness.version, self._witness.possible_version)
         if head.manifest is not None and head.get_newest_version() < seen_version:
             head = replace(head, is_successor_lost=True, skipped_version=seen_version)
-        await self._swap_head(replace(head, term=head.term + 1))
+        await self._swap_head(replace(head, term=max(head.term, worker_term) + 1))
         if head.manifest is not None:
             self._store_manifest()
 

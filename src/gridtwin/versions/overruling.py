@@ -96,13 +96,13 @@ class Overruler:
         for key, item in newest.items():
             if key not in self._tasks or self._tasks[key].done():
                 self._store = self._store or self._create_store(system)
-                self._tasks[key] = asyncio.create_task(_mark_report(self._store, item, as_of_us))
+                self._tasks[key] = asyncio.create_task(mark_report(self._store, item, as_of_us))
                 if item.is_expired:
                     expired_tasks.append(self._tasks[key])
         return expired_tasks
 
 
-async def _mark_report(store: OverrideStore, contradiction: Contradiction, as_of_us: int) -> None:
+async def mark_report(store: OverrideStore, contradiction: Contradiction, as_of_us: int) -> None:
     """Log a marked copy of the report that was in force at `as_of_us`, if the evidence is newer than it."""
     # Evidence that arrived late counts in past states from its expiry on; until then it is fresh in their frames.
     marked_at_us = as_of_us - max(contradiction.evidence_age_us - MAX_READING_AGE_US, 0)

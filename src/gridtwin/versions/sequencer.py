@@ -216,7 +216,7 @@ class Sequencer:
                 self._leader_heard_at_s = self._running_s - 2 * HEARTBEAT_INTERVAL_S * has_committed
             elif revision != -1 and self._running_s - self._leader_heard_at_s >= timeout_s:
                 if self._select_workers():
-                    await self._writer.start_term()
+                    await self._writer.start_term(self._received_generation[0])
                     return
                 # No worker has the model of a head that is from before a model change.
                 await self._writer.check_head()

@@ -1,0 +1,113 @@
+"""Tests the crew reports that versions rely on against the newest analog readings that no version has used."""
+
+import asyncio
+import time
+
+import numpy as np
+import structlog
+
+from gridtwin.errors import GridtwinError
+from gridtwin.history.shard_client import ScanClient
+from gridtwin.history.states import PastStates
+from gridtwin.log.client import ShardClient
+from gridtwin.model.sensors import ELEMENT_TYPES, MAX_READING_AGE_US, ElementType
+from gridtwin.model.state import Reason
+from gridtwin.model.system import System, get_gateway_areas
+from gridtwin.runtime.context import NodeContext
+from gridtwin.telemetry.messages import EventTimesRequest
+from gridtwin.telemetry.overrides import Override
+from gridtwin.telemetry.queries import OVERRIDE_TIMEOUT_S, TelemetryQueries
+from gridtwin.versions.manifest import Manifest
+from gridtwin.versions.overruling import find_contradictions, mark_report
+from gridtwin.versions.reader import VersionReader, decode_area
+
+REVIEW_INTERVAL_S = 1.0
+MAX_PAUSE_S = 20.0
+PAUSE_FACTOR = 4
+"""Each pass is followed by a pause of this multiple of its duration, which leaves the node to its queries."""
+
+logger = structlog.get_logger()
+
+
+class LateFlowReviewer:
+    def __init__(self, context: NodeContext, shards: ShardClient, reader: VersionReader, states: PastStates) -> None:
+        self._context = context
+        self._shards = shards
+        self._reader = reader
+        self._states = states
+        self._queries = TelemetryQueries(context.system, shards)
+        self._reviewed_us: dict[int, dict[Override, dict[int, int]]] = {}
+        """By shard, crew report, and gateway with a sensor on the report's branch: the event time that was reviewed."""
+
+    async def run(self) -> None:
+        while True:
+            start_s = time.monotonic()
+            if self._queries.catalog.system is not self._context.system:
+                self._queries, self._reviewed_us = TelemetryQueries(self._context.system, self._shards), {}
+            await asyncio.gather(*map(self._review_shard, range(self._shards.shard_count)))
+            await asyncio.sleep(max(REVIEW_INTERVAL_S, min(PAUSE_FACTOR * (time.monotonic() - start_s), MAX_PAUSE_S)))
+
+    async def _review_shard(self, shard: int) -> None:
+        system, known = self._queries.catalog.system, self._reviewed_us.get(shard, {})
+        try:
+            overrides = await self._queries.fetch_shard_overrides(shard, self._context.clock.get_time_us(), "active")
+        except GridtwinError:
+            return
+        reviewed_us = self._reviewed_us[shard] = {}
+        for report in (item for items in overrides.values() for item in items):
+            if report.position is not None and not report.overruled_at_us:
+                reviewed_us[report] = known.get(report) or dict.fromkeys(
+                    await asyncio.to_thread(_list_branch_gateways, system, report.sensor_index), report.created_at_us
+                )
+                try:
+                    await self._review_report(system, report, reviewed_us[report])
+                except GridtwinError as error:
+                    logger.debug("late_flow_review_failed", sensor_index=report.sensor_index, error=str(error))
+
+    async def _review_report(self, system: System, report: Override, reviewed_us: dict[int, int]) -> None:
+        gateway_areas = get_gateway_areas(system)
+        area = int(gateway_areas[system.sensors.gateway_index[report.sensor_index]])
+        breaker = int(system.sensor_target_index[report.sensor_index])
+        for gateway in reviewed_us:
+            request, gateway_area = EventTimesRequest([gateway], system.content_hash), int(gateway_areas[gateway])
+            shard = gateway_area % self._shards.shard_count
+            (time_us,) = await self._shards.call(shard, request, list[int], OVERRIDE_TIMEOUT_S)
+            now_us = self._context.clock.get_time_us()
+            if not reviewed_us[gateway] < time_us < now_us - MAX_READING_AGE_US:
+                continue
+            head = await self._wait_for_head(now_us)  # Its cuts contain the readings.
+            if head.model_hash != system.content_hash:
+                return
+            record, gateway_record = await self._reader.read_areas(head, [area, gateway_area])
+            reason = decode_area(record).breakers["reason"][breaker - system.partition.breaker_start[area]]
+            if reason != Reason.OVERRIDE or not gateway_record.has_frame:
+                continue
+            gateway_row = gateway - int(system.partition.gateway_start[gateway_area])
+            is_same_model = (await self._reader.load_model(head, time_us)).content_hash == system.content_hash
+            if is_same_model and not await self._has_version_used(head, gateway_area, gateway_row, time_us):
+                state = await self._states.compute_unstored_state(head, time_us, area)
+                frames, _ = await ScanClient(self._shards).fetch_frames(system.content_hash, head, time_us, [area])
+                for item in find_contradictions(system, area, frames[area], state):
+                    if item.is_final and item.sensor_index == system.breakers.sensor_index[breaker]:
+                        await mark_report(self._queries, item, time_us)
+            reviewed_us[gateway] = time_us
+
+    async def _wait_for_head(self, min_as_of_us: int) -> Manifest:
+        while (head := await self._reader.get_head()).as_of_us < min_as_of_us:
+            await asyncio.sleep(REVIEW_INTERVAL_S / 4)
+        return head
+
+    async def _has_version_used(self, head: Manifest, area: int, gateway_row: int, time_us: int) -> bool:
+        """Whether the last version before the expiry of the readings at `time_us` had heard their gateway."""
+        manifest = await self._reader.find_version_as_of(time_us + MAX_READING_AGE_US, head)
+        if manifest is None or manifest.as_of_us < time_us or manifest.model_hash != head.model_hash:
+            return False
+        (record,) = await self._reader.read_areas(manifest, [area])
+        return record.has_frame and gateway_row not in record.silent_gateways
+
+
+def _list_branch_gateways(system: System, status_sensor: int) -> list[int]:
+    sensors = system.sensors
+    rows = np.flatnonzero(sensors.element_index == sensors.element_index[status_sensor])
+    rows = rows[ELEMENT_TYPES[sensors.kind[rows]] == ElementType.BRANCH]
+    return list(np.unique(sensors.gateway_index[rows]).tolist())
