@@ -14,3 +14,5 @@ So was adoption without the keyframe, because the rejected sensors are in the st
 
 **Remains.** If no API node has the part and its keyframe, as when all have restarted too, the areas wait for the shard:
 `tests/known_bugs/test_core.py`.
+No running process then has the checkpoint, so only a further copy could help. One on each
+neighbouring worker would add two transfers of every part; it was not built.
