@@ -7,6 +7,7 @@ import re
 import shutil
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -14,13 +15,14 @@ from msgspec.structs import replace
 
 from gridtwin.backup import create
 from gridtwin.backup.restore import RestoreOptions, _claim_directories, restore_cluster
-from gridtwin.backup.seed import Seed
+from gridtwin.backup.seed import Seed, _write_seed
 from gridtwin.backup.snapshots import Backup, Snapshot
 from gridtwin.backup.verification import find_damage
 from gridtwin.cli.connections import create_context, run_operation
 from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.initialization import get_profile_path, initialize_cluster
 from gridtwin.cluster.layout import Layout
+from gridtwin.cluster.metadata_recovery import _fetch_answer_buckets, _fetch_summaries
 from gridtwin.cluster.node_process import _create_context
 from gridtwin.cluster.supervisor import Supervisor
 from gridtwin.errors import (
@@ -33,17 +35,22 @@ from gridtwin.errors import (
 )
 from gridtwin.log.catalog import MAX_TIME_US, Catalog
 from gridtwin.log.object_stores import DirectoryObjectStore
+from gridtwin.log.segment import Deletion, Segment, SegmentSummary
 from gridtwin.log.store import SegmentStore
+from gridtwin.metadata.memory import MemoryStore
 from gridtwin.model.times import get_system_time_us, parse_time
 from gridtwin.protocol.what_if import Action
 from gridtwin.runtime.config import EstimationConfig, LogConfig
 from gridtwin.runtime.config_file import load_config
 from gridtwin.verification.model_edits import EditedModel
-from gridtwin.versions.manifest import Head, decode_record
+from gridtwin.versions.answers import AnswerStore, _hash_key
+from gridtwin.versions.checked_store import get_unchecked_store
+from gridtwin.versions.manifest import HEAD_KEY, Head, decode_record
 from tests.alarms.test_cluster import wait_for_alarm
+from tests.archive.support import NAMES, create_client_context
 from tests.cluster.test_commands import run_command
 from tests.console.field import MARKUP_NAME, Field, create_system
-from tests.log.harness import LogCluster, flip_byte
+from tests.log.harness import LogCluster, flip_byte, retry_call
 from tests.polling import TIMEOUT_S
 from tests.rollout.support import save_model, wait_until
 
@@ -413,3 +420,61 @@ def test_a_repeated_restore_keeps_the_data_of_a_node_that_has_run_since(small_sy
     with contextlib.suppress(InvalidInputError):
         _claim_directories(tmp_path / "restored", [node_directory])
     assert (node_directory / "acknowledged").exists()
+
+
+async def test_the_log_of_a_restored_cluster_yields_its_own_answers(record, tmp_path):
+    """The backup's log has later copies of the buckets than its seed."""
+    backup = Backup(record.location, None)
+    _, state = backup.find_complete_snapshot(backup.find_last_number())
+    head = msgspec.msgpack.decode(backup.read_file(state.metadata), type=Seed).head
+    keys = [key for key in map(str, range(10_000)) if _hash_key(key)[1] == _hash_key("0")[1]]
+    async with LogCluster(tmp_path) as cluster:
+        context, earlier, recovered = create_client_context(cluster), MemoryStore(), MemoryStore()
+        context.security = SimpleNamespace(credentials=AsyncMock())
+        for store in (earlier, recovered):
+            await store.compare_and_swap(HEAD_KEY, 0, head)
+        for key in (*keys[:3], "other"):
+            await retry_call(AnswerStore(earlier, cluster.blobs).put_answer, key, b"abandoned")
+        await cluster.wait_until_replicated(*NAMES)
+        await retry_call(_write_seed, context, Seed(head, {}, []))
+        restored = AnswerStore(get_unchecked_store(context.metadata), cluster.blobs)
+        assert await retry_call(restored.put_answer, keys[0], b"confirmed") == b"confirmed"
+        await cluster.wait_until_replicated(*NAMES)
+
+        summaries = await retry_call(_fetch_summaries, context.config, context.peers)
+        for key, value in (await _fetch_answer_buckets(summaries)).items():
+            await recovered.compare_and_swap(key, 0, value)
+        answers = AnswerStore(recovered, cluster.blobs)
+        assert [await retry_call(answers.get_answer, key) for key in (keys[0], "other")] == [b"confirmed", None]
+
+
+def test_a_backup_is_repeated_if_retention_deletes_a_blob_of_its_metadata(running_cluster, tmp_path, monkeypatch):
+    read_metadata, fetch_segment, manifests = create.BackupRun._read_metadata, create._fetch_segment, []
+
+    async def read_later_metadata(run):
+        async def has_later_version():
+            return (await run._read_head())[1].version > 3 + (manifests[0].version if manifests else 0)
+
+        await wait_until(has_later_version)
+        seed, manifest = await read_metadata(run)
+        manifests.append(manifest)
+        return seed, manifest
+
+    async def fetch_with_expired_parent(request, client):
+        segment, data = await fetch_segment(request, client)
+        blob = manifests[0].ancestors[0].blob
+        if blob.stream_id == segment.stream_id and segment.first_index <= blob.index < segment.end_index:
+            summary = SegmentSummary(blob.index + 1 - segment.first_index, 0, 0, deletion=Deletion.EXPIRED)
+            return Segment(segment.stream_id, segment.first_index, [], summary=summary), b""
+        return segment, data
+
+    monkeypatch.setattr(create.BackupRun, "_read_metadata", read_later_metadata)
+    monkeypatch.setattr(create, "_fetch_segment", fetch_with_expired_parent)
+    config, backup = running_cluster.config, Backup(str(tmp_path / "backup"), None)
+    result = run_operation(
+        replace(config, log=replace(config.log, retention_s=120.0)),
+        lambda cluster: create.BackupRun(create_context(cluster), running_cluster.config_path, backup, print).run(),
+    )
+    assert result.state.version > manifests[0].version
+    assert backup.find_complete_snapshot(result.number - 1) is None
+    restore_cluster(backup, tmp_path / "cluster", RestoreOptions(archive="none"), print)

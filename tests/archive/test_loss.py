@@ -415,3 +415,25 @@ async def test_only_the_damaged_entry_of_an_open_segment_is_given_up(tmp_path, p
             await check_lost_payload(cluster, payloads, lost_index)
         else:
             await cluster.wait_until_serving(*NAMES)
+
+
+async def test_a_crew_report_that_is_salvaged_after_the_loss_of_its_withdrawal_is_withdrawn(tmp_path, peers):
+    """Only the last member to accept the loss has the report, behind the damaged record."""
+    async with LogCluster(tmp_path) as cluster:
+        start_us = get_system_time_us() - 10**8
+        for sensor_index, offset_us, duration_us in ((1, 10**6, 0), (1, 0, 10**10), (3, 10**7, 10**10)):
+            await append_override(cluster, "breaker_position", sensor_index, start_us + offset_us, duration_us)
+        await cluster.wait_until_replicated(*NAMES)
+        await cluster.publish_cut(await cluster["a0"].wait_until_complete(TIMEOUT_S))
+        await cluster.stop(*NAMES)
+        for name in NAMES:
+            paths = cluster.get_shard_directory(name).glob("open/*.seg")
+            (path,) = (path for path in paths if b'"position":null' in path.read_bytes())
+            for index in (0,) if name == "c0" else (0, 1):
+                flip_byte(path, index * BLOCK_BYTES + 60)
+        await cluster.start(*NAMES)
+        await wait_until_incomplete(cluster, NAMES)
+        await accept_loss(cluster, peers)
+        await cluster.wait_until_serving(*NAMES)
+        for name in NAMES:
+            assert await list_active_overrides(cluster, name) == [("breaker_position", 3)]

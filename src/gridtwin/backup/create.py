@@ -8,7 +8,7 @@ import functools
 import io
 import tempfile
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
@@ -22,15 +22,17 @@ from gridtwin.backup.snapshots import Backup, ClusterState, ShardCounts, Snapsho
 from gridtwin.cluster.initialization import CLIENTS_DIRECTORY_NAME
 from gridtwin.errors import DataDeletedError, InvalidInputError, UnavailableError
 from gridtwin.log.archive import Archive
-from gridtwin.log.blobs import BlobStore
+from gridtwin.log.blobs import BlobRef, BlobStore
 from gridtwin.log.client import ShardClient
 from gridtwin.log.entries import Entry
 from gridtwin.log.export import DescribeEntries, EntryRange, GetEntryCounts
 from gridtwin.log.membership import fetch_changed_memberships, fetch_membership
 from gridtwin.log.mounts import require_mounted_location
 from gridtwin.log.object_stores import is_same_location
-from gridtwin.log.segment import CorruptSegmentError, Segment, encode_records, get_record_bytes
+from gridtwin.log.retention import RetentionPlanner
+from gridtwin.log.segment import CorruptSegmentError, Deletion, Segment, encode_records, get_record_bytes
 from gridtwin.log.transfer import ReadSegmentEntries, ReadSegmentFile
+from gridtwin.metadata.memory import MemoryStore
 from gridtwin.model.storage import load_system, read_content_hash
 from gridtwin.protocol.rpc import RpcClient
 from gridtwin.rollout.store import RESTORED_DIRECTORY_NAME
@@ -48,6 +50,7 @@ RETRY_TIMEOUT_S = 60.0
 """How long the replicas of a shard are tried in turn before the run fails. Each is tried at least once."""
 RETRY_DELAY_S = 0.5
 ALARM_TIMEOUT_S = 20.0
+MAX_PASS_COUNT = 5
 MAX_CONCURRENT_SHARD_COUNT = 4
 """Each holds one segment in memory."""
 
@@ -68,6 +71,8 @@ class BackupRun:
         self._snapshot_lock = asyncio.Lock()
         self._saved_at_s = time.monotonic()
         self._copied_bytes = 0
+        self._expired_segments: dict[tuple[int, int], list[range]] = {}
+        """By (shard, stream_id), the entries of this pass that retention had deleted."""
         self._members: dict[int, list[NodeConfig]] = {}
         """For each shard, the replicas that have not failed since its membership was read."""
 
@@ -75,8 +80,18 @@ class BackupRun:
         context, backup = self._context, self._backup
         if any(is_same_location(backup.location, location) for location in context.config.log.archive_locations):
             raise InvalidInputError(f"{backup.location} is the cluster's archive; expected a location of its own")
+        for _ in range(MAX_PASS_COUNT):
+            if (state := await self._copy_cluster()) is not None:
+                return BackupResult(self._number, state, self._copied_bytes)
+        raise UnavailableError("retention deletes data before it is copied; repeat the backup, or raise retention_s")
+
+    async def _copy_cluster(self) -> ClusterState | None:
+        """Return None if retention has meanwhile deleted a blob that the metadata of this pass needs."""
+        context, backup = self._context, self._backup
+        self._expired_segments.clear()
         await self._store_alarm_list()
         seed, manifest = await self._read_metadata()
+        required_blobs = await self._list_required_blobs(seed)
         member_names = {item.shard: item.names for item in await fetch_changed_memberships(context.metadata)}
         entry_counts = await self._fetch_entry_counts()
         logged_version = decode_record((await self._read_head())[0], Head).get_newest_version()
@@ -91,6 +106,13 @@ class BackupRun:
         files |= await self._copy_active_model(manifest, previous_state.files if previous_state else {})
         audit_files = await self._copy_audit_files(previous_state.audit_files if previous_state else {})
         await asyncio.gather(*map(copy_shard, entry_counts))
+        if any(
+            blob.index in indexes
+            for blob in required_blobs
+            for indexes in self._expired_segments.get((blob.shard, blob.stream_id), ())
+        ):
+            await self._save_snapshot(None)
+            return None
         metadata = await asyncio.to_thread(backup.write_file, msgspec.msgpack.encode(seed))
         state = ClusterState(
             manifest.version,
@@ -104,7 +126,17 @@ class BackupRun:
             member_names=member_names,
         )
         await self._save_snapshot(state)
-        return BackupResult(self._number, state, self._copied_bytes)
+        return state
+
+    async def _list_required_blobs(self, seed: Seed) -> Collection[BlobRef]:
+        """Return the blobs that retention would keep if the metadata store still equalled `seed`."""
+        if self._context.config.log.retention_s is None:
+            return ()
+        metadata = MemoryStore()
+        for key, value in (seed.answer_buckets | {HEAD_KEY: seed.head}).items():
+            await metadata.compare_and_swap(key, 0, value)
+        state = await RetentionPlanner(metadata, BlobStore(ShardClient(self._context))).fetch_state()
+        return state.pinned_blobs if state else ()
 
     async def _store_alarm_list(self) -> None:
         """A restore starts from the list's newest copy among the answers, which the API nodes renew only at times."""
@@ -270,6 +302,9 @@ class BackupRun:
                     segment, data = await self._try_replicas(shard, functools.partial(_fetch_segment, request))
                     if segment.deletion is None:
                         segment = await asyncio.to_thread(archive.store_segment, segment, io.BytesIO(data))
+                    elif segment.deletion == Deletion.EXPIRED:
+                        indexes = range(segment.first_index, segment.end_index)
+                        self._expired_segments.setdefault((shard, stream_id), []).append(indexes)
                     self._copied_bytes += len(data)
                     self._snapshot.segments.append((shard, segment))
                     stored_counts[stream_id] = segment.end_index

@@ -11,6 +11,7 @@ from gridtwin.log.blobs import BlobStore
 from gridtwin.log.client import ShardClient
 from gridtwin.runtime.credentials import CredentialRecord
 from gridtwin.runtime.files import read_checked_json
+from gridtwin.versions.answers import AnswerStore
 from gridtwin.versions.checked_store import get_unchecked_store
 from gridtwin.versions.manifest import HEAD_KEY, Head, decode_record, encode_record
 
@@ -56,8 +57,7 @@ async def _write_seed(context: "NodeContext", seed: Seed) -> None:
     """Only absent keys are written, and the head last, so that it can be repeated, also by two nodes at once."""
     metadata, time_ms = get_unchecked_store(context.metadata), context.clock.get_time_us() // 1000
     await context.security.credentials.restore_records(metadata, seed.credential_records)
-    for key, value in seed.answer_buckets.items():
-        await metadata.compare_and_swap(key, 0, value)
+    await AnswerStore(metadata, BlobStore(ShardClient(context))).restore_buckets(seed.answer_buckets)
     # The cluster went on after the backup, for an unknown time. It has published less than one version in each
     # millisecond, and so has any cluster that was restored earlier, so no client has seen a number as high as the time.
     manifest = decode_record(seed.head, Head).manifest

@@ -160,7 +160,8 @@ class ScanBreakerChanges(Scan, frozen=True):
     start_us: int
     end_us: int
     breaker_index: int | None
-    retirements: list[Retirement] = []
+    retirements: list[Retirement] | None = None
+    """None from a history node of release 0.3.0."""
     skipped_breakers: list[int] = []
 
 

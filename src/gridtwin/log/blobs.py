@@ -133,17 +133,23 @@ class BlobStore:
         self._put_latency_s += 0.05 * (min(time.monotonic() - start_s, 0.2) - self._put_latency_s)
         return ref
 
-    async def find_highest_tag(self) -> int:
-        """Return 0 if no blob has a tag. Raises UnavailableError unless every shard has a complete replica."""
+    async def _fetch_summaries(self) -> list[ShardSummary]:
         calls = (
             self._client.call(
                 shard, GetShardSummary(shard), ShardSummary, SUMMARY_TIMEOUT_S, hedge_delay_s=SUMMARY_HEDGE_DELAY_S
             )
             for shard in self._shards
         )
-        return max(
-            (summary.tagged_blob.tag for summary in await asyncio.gather(*calls) if summary.tagged_blob), default=0
-        )
+        return await asyncio.gather(*calls)
+
+    async def find_highest_tag(self) -> int:
+        """Return 0 if no blob has a tag. Raises UnavailableError unless every shard has a complete replica."""
+        return max((item.tagged_blob.tag for item in await self._fetch_summaries() if item.tagged_blob), default=0)
+
+    async def find_series_tags(self) -> dict[int, int]:
+        """Return the tag of each series' last position. Each shard must have a complete replica."""
+        blobs = (item for summary in await self._fetch_summaries() for item in summary.series_blobs.items())
+        return {series: blob.tag for series, blob in sorted(blobs, key=lambda item: -item[1].tag)}
 
     async def find_tagged_blob(self, max_tag: int) -> TaggedBlob | None:
         """Return the stored blob with the highest tag from 1 to `max_tag`. Each shard must have a complete replica."""

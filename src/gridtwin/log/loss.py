@@ -21,7 +21,7 @@ from gridtwin.log.entries import (
 from gridtwin.log.lost_overrides import create_lost_tombstone, create_withdrawals, find_doubtful_overrides
 from gridtwin.log.membership import Membership
 from gridtwin.log.replica import Replica
-from gridtwin.log.salvage import Gap, find_gap
+from gridtwin.log.salvage import Gap, find_gap, read_salvageable_entries
 from gridtwin.log.segment import CorruptSegmentError, Deletion, Segment, SegmentSummary
 from gridtwin.log.segment_split import split_segment, write_segment_file
 from gridtwin.log.transfer import CHANNEL, REPAIR_BYTES, SegmentTransfer
@@ -29,7 +29,13 @@ from gridtwin.model.times import format_time
 from gridtwin.protocol.batch import MAX_CLOCK_LEAD_US
 from gridtwin.protocol.rpc import RpcPool, RpcServer
 from gridtwin.runtime.config import LogConfig
-from gridtwin.telemetry.overrides import MAX_OVERRIDE_DURATION_US, Override, encode_override, is_override
+from gridtwin.telemetry.overrides import (
+    MAX_OVERRIDE_DURATION_US,
+    Override,
+    decode_override,
+    encode_override,
+    is_override,
+)
 
 LIVE_LATENESS_US = 60_000_000
 """More than a live reading can precede those of the entry before it: the live window and the span of a batch."""
@@ -70,6 +76,10 @@ class FindGap(msgspec.Struct):
     end_index: int
 
 
+class ListSalvageableOverrides(msgspec.Struct):
+    """Answered with the payloads of the intact overrides in this member's damaged files."""
+
+
 class LossService:
     def __init__(self, replica: Replica, transfer: SegmentTransfer, config: LogConfig) -> None:
         self._replica = replica
@@ -80,6 +90,7 @@ class LossService:
     def register_handlers(self, server: RpcServer) -> None:
         server.register(FindLoss, self._find_loss)
         server.register(AcceptLoss, self._accept_loss)
+        server.register(ListSalvageableOverrides, lambda _: asyncio.to_thread(self._read_salvageable_overrides))
         server.register(FindGap, lambda request: asyncio.to_thread(self._find_own_gap, request))
         server.register(ReadIntactEntries, lambda request: asyncio.to_thread(self._read_intact_entries, request))
 
@@ -133,6 +144,17 @@ class LossService:
             gaps.append(await self._replica.get_peer_client(name, CHANNEL).call(request, Gap, REQUEST_TIMEOUT_S))
         locations = {index: location for gap in gaps for index, location in gap.locations.items()}
         return Gap(min(gap.end_index for gap in gaps), locations)
+
+    def _read_salvageable_overrides(self) -> list[bytes]:
+        entries = read_salvageable_entries(self._store.directory, StreamKind.LIVE)
+        return [bytes(entry.payload) for entry in entries if is_override(entry.payload)]
+
+    async def _collect_salvageable_overrides(self) -> list[Override]:
+        payloads = await asyncio.to_thread(self._read_salvageable_overrides)
+        for name in self._replica.core.peers:
+            client = self._replica.get_peer_client(name, CHANNEL)
+            payloads += await client.call(ListSalvageableOverrides(), list[bytes], REQUEST_TIMEOUT_S)
+        return [*map(decode_override, payloads)]
 
     async def _collect_intact_entries(self, segment: Segment) -> dict[int, Entry]:
         """Return the entries of the stored `segment` of which any member has an intact record."""
@@ -208,9 +230,10 @@ class LossService:
         for key, segment in damaged.items():
             entries = await self._collect_intact_entries(segment)
             intact_overrides[key] = {index: entry for index, entry in entries.items() if is_override(entry.payload)}
+        salvageable, now_us = await self._collect_salvageable_overrides(), self._store.get_time_us()
         # The withdrawals come first, so that an interruption cannot leave a tombstone without them.
         overrides = await asyncio.to_thread(
-            find_doubtful_overrides, self._store, request.tombstones, self._store.get_time_us(), intact_overrides
+            find_doubtful_overrides, self._store, request.tombstones, now_us, intact_overrides, salvageable
         )
         for withdrawal in create_withdrawals(overrides, request.tombstones):
             start_us = withdrawal.created_at_us

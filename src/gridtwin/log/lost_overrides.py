@@ -69,15 +69,17 @@ def find_doubtful_overrides(
     tombstones: Collection[Segment],
     now_us: int,
     intact_entries: Mapping[tuple[int, int], Mapping[int, Entry]] = {},
+    salvageable_overrides: Iterable[Override] = (),
 ) -> list[Override]:
     """Return the overrides in force that one in `tombstones` may have replaced. It blocks.
 
     `intact_entries` stand for the damaged segments that are still stored, by (stream_id, first_index).
+    `salvageable_overrides` reach the store only after the tombstones.
     """
     if not (newest_us := get_newest_override_us(tombstones)):
         return []
     index = OverrideIndex(as_of_us := max(now_us, newest_us))
-    for override in _read_overrides(store, intact_entries, as_of_us):
+    for override in (*salvageable_overrides, *_read_overrides(store, intact_entries, as_of_us)):
         index.add_override(override)
     overrides = [item for item in index.select_active(as_of_us) if item.created_at_us <= newest_us]
     return sorted(

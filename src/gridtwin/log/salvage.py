@@ -5,14 +5,15 @@ file is damaged at a later record, they are the only copy.
 """
 
 import asyncio
+import contextlib
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
-from gridtwin.log.entries import Entry
+from gridtwin.log.entries import Entry, StreamKind, get_stream_kind
 from gridtwin.log.messages import LogEntries
 from gridtwin.log.replica import FETCH_BYTES, Replica
 from gridtwin.log.segment import (
@@ -61,6 +62,16 @@ def find_gap(directory: Path, stream_id: int, indexes: range) -> Gap:
     end_index = min((index for file in files for index in file.offsets if index in indexes), default=indexes.stop)
     locations = (item for file in files for item in find_record_locations(file.path, stream_id))
     return Gap(end_index, {index: location for index, location in locations if indexes.start <= index < end_index})
+
+
+def read_salvageable_entries(directory: Path, kind: StreamKind) -> Iterator[Entry]:
+    """A file that is deleted meanwhile is skipped: the replica then has its entries."""
+    for path, stream_id, _, offsets in index_damaged_files(directory):
+        if get_stream_kind(stream_id) == kind:
+            with contextlib.suppress(FileNotFoundError), path.open("rb", buffering=0) as file:
+                for index, offset in offsets.items():
+                    if (entry := read_record(file.fileno(), offset, stream_id, index)) is not None:
+                        yield entry
 
 
 def list_salvageable_indexes(files: list[DamagedFile]) -> dict[int, Collection[int]]:

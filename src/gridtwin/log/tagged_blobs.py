@@ -24,6 +24,10 @@ def create_series_tag(series: int, position: int) -> int:
     return -(position * SERIES_COUNT + series)
 
 
+def get_series_position(tag: int) -> int:
+    return -tag // SERIES_COUNT
+
+
 def find_recent_tag(store: "SegmentStore", entry_counts: Mapping[int, int]) -> int:
     """Return the highest positive tag in the last RECENT_SEGMENT_COUNT segments of each stream, or 0. It blocks."""
     tags = [0]

@@ -1,4 +1,4 @@
-"""A metadata store inside the calling process, for tests and simulations."""
+"""A metadata store inside the calling process."""
 
 from gridtwin.errors import UnavailableError
 from gridtwin.metadata.database import Database

@@ -15,7 +15,7 @@ import msgspec
 
 from gridtwin.errors import DataDeletedError, GridtwinError, UnavailableError
 from gridtwin.log.blobs import BlobRef, BlobStore
-from gridtwin.log.tagged_blobs import SERIES_COUNT, create_series_tag
+from gridtwin.log.tagged_blobs import SERIES_COUNT, create_series_tag, get_series_position
 from gridtwin.metadata.store import MetadataStore
 from gridtwin.versions.manifest import HEAD_KEY, decode_record, encode_record
 
@@ -45,9 +45,11 @@ class _Bucket(msgspec.Struct):
     """(entry count, _Run), oldest first."""
     is_logged: bool = False
     """A copy with the same entries is in the log. Release 0.2.0 drops the field whenever it adds an entry."""
+    skipped_count: int = 0
+    """Counted like entries, so that the bucket's copies outrank those that a restore from a backup has abandoned."""
 
     def count_entries(self) -> int:
-        return len(self.recent) + sum(count for count, _ in self.sealed)
+        return self.skipped_count + len(self.recent) + sum(count for count, _ in self.sealed)
 
 
 def count_bucket_entries(value: bytes) -> int:
@@ -104,6 +106,21 @@ class AnswerStore:
             if new_revision := await self._metadata.compare_and_swap(bucket_key, revision, encode_record(bucket)):
                 await self._log_bucket(bucket_key, bucket, new_revision)
                 return answer
+
+    async def restore_buckets(self, values: dict[str, bytes]) -> None:
+        """Store the absent ones of a backup's buckets. It can be repeated, also by two nodes at once.
+
+        The backup's log can have later copies, which may name blobs and versions that it lacks. Each is superseded.
+        """
+        tags = await self._blob_store.find_series_tags()
+        positions = {f"{BUCKET_PREFIX}{series}": get_series_position(tag) for series, tag in tags.items()}
+        for bucket_key in values.keys() | positions.keys():
+            bucket = decode_record(values[bucket_key], _Bucket) if bucket_key in values else _Bucket({}, [])
+            if (abandoned_count := positions.get(bucket_key, 0) - bucket.count_entries()) > 0:
+                bucket.skipped_count, bucket.is_logged = bucket.skipped_count + abandoned_count + 1, False
+            await self._metadata.compare_and_swap(bucket_key, 0, encode_record(bucket))
+            if abandoned_count > 0:
+                await self._log_bucket(bucket_key, *await self._read_bucket(bucket_key))
 
     async def run_sweeps(self) -> None:
         """Keep copying to the log the buckets that an earlier release wrote."""
