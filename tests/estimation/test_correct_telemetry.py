@@ -142,7 +142,8 @@ def test_a_loss_that_the_slack_alone_takes_up_leaves_no_false_value(is_cut_off):
             rows.append(f"p{branch}{side},g{end_bus},p_flow_mw,{branch},{side},0.4,periodic,10,")
             rows.append(f"cb{branch}{side},g{end_bus},breaker,{branch},{side},,on_change,,")
     lines = [(2, bus, 0.002, 0.02, 0, 0) for bus, *_ in units]
-    timeline = Timeline(import_tables({1: (0, 0), 2: (150, 10), 3: (0, 0), 4: (0, 0)}, generators, lines, rows, 1))
+    system = import_tables({1: (0, 0), 2: (150, 10), 3: (0, 0), 4: (0, 0)}, generators, lines, rows, 1)
+    timeline = Timeline(system, distribute_slack=False)
     timeline.advance(1)
     if is_cut_off:
         timeline.switch_branch(2, False)
@@ -152,3 +153,22 @@ def test_a_loss_that_the_slack_alone_takes_up_leaves_no_false_value(is_cut_off):
     timeline.scan_gateway(4)
     timeline.advance(6.5)
     assert list_false_values(timeline) == []
+
+
+@pytest.mark.parametrize(
+    ("name", "kind", "parameter_kind"),
+    [
+        ("tap", SettingKind.TAP_POSITION, SettingKind.TAP_RATIO),
+        ("capacitor", SettingKind.SHUNT_STEP, SettingKind.SHUNT_MVAR),
+    ],
+)
+def test_a_new_report_replaces_the_estimated_parameter_at_once(name, kind, parameter_kind):
+    timeline = Timeline(create_ring_system())
+    timeline.filters[name] = lambda _: 0.5
+    assert parameter_kind in timeline.advance(2).settings["kind"]
+    timeline.filters.clear()
+    timeline.change_setting(name, 1)
+    timeline.due_times_s[timeline.sensor_ids != name] = timeline.time_s + 0.3
+    settings = timeline.advance(0.1).settings
+    assert parameter_kind not in settings["kind"]
+    assert settings["value"][settings["kind"] == kind].tolist() == [1]

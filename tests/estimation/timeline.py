@@ -139,7 +139,8 @@ class Sample:
 class Timeline:
     """`filters` maps a sensor ID to a function of its value. The gateways in `silent_gateways` send nothing."""
 
-    def __init__(self, system, seed=0):
+    def __init__(self, system, seed=0, distribute_slack=True):
+        self._distribute_slack = distribute_slack
         self.system, self.estimator, self.time_s = system, Estimator(system), 0.0
         self.filters, self.silent_gateways, self.has_zero_clamp = {}, set(), False
         self.samples, self.truths, self.readings = [], [], []
@@ -201,7 +202,11 @@ class Timeline:
         sensors, is_closed = self.system.sensors, self._is_closed.copy()
         grid = apply_settings(self.system.grid, self._settings)
         flow = solve_power_flow(
-            grid, is_from_closed=is_closed[:, 0], is_to_closed=is_closed[:, 1], load_p_mw=self.load_p_mw
+            grid,
+            is_from_closed=is_closed[:, 0],
+            is_to_closed=is_closed[:, 1],
+            load_p_mw=self.load_p_mw,
+            distribute_slack=self._distribute_slack,
         )
         assert flow.is_converged, "the power flow diverges"
         voltage, injection = flow.voltage_pu, flow.injection_mva

@@ -428,6 +428,9 @@ class Area:
             set_branch_parameters(self.tables, changed.branch_index - self._first_branch, changed.branches)
             for name in ("shunt", "nominal_shunt"):
                 self.tables.buses[name][changed.bus_index - self._first_bus] = changed.shunt_admittance_pu.conj()
+            self.explainer.remove_findings(
+                changed.branch_index - self._first_branch, changed.bus_index - self._first_bus
+            )
             self.explainer.restart_search()
             self._needs_screening = True
         return frame

@@ -28,6 +28,7 @@ from gridtwin.estimation.network import corrections
 from gridtwin.estimation.network.layout import DEAD, Tables
 from gridtwin.estimation.parameters import CHANGED_ANGLE_SIGMA_RAD
 from gridtwin.model.frame import NO_AGE_US
+from gridtwin.model.state import SettingKind
 
 STEP_SOLVE_COUNT = 2
 
@@ -260,6 +261,13 @@ class Explainer:
         """Like `request_search`, for a cause that is found again if a running search's conclusion leaves it."""
         if self._running is None or self._running.urgency < urgency:
             self.request_search(urgency)
+
+    def remove_findings(self, branches: IndexArray, buses: IndexArray) -> None:
+        """Call this when reported settings have replaced the estimated parameters of `branches` and `buses`."""
+        if self.conclusion is not None:
+            indices, is_shunt = self.findings["index"], self.findings["kind"] == SettingKind.SHUNT_MVAR
+            is_replaced = np.where(is_shunt, np.isin(indices, buses), np.isin(indices, branches))
+            self.conclusion = replace(self.conclusion, findings=self.findings[~is_replaced])
 
     def restart_search(self) -> None:
         """Call this after changing a nominal parameter, to which a running search's corrections would not apply."""

@@ -72,6 +72,12 @@ def is_observed(row: RecordArray) -> bool:
 
 
 @compile_inline
+def get_observed_excess(row: RecordArray) -> float:
+    """Return the variance of an observed row that only the regularization has taken off its `variance`."""
+    return float(min(row["excess"], max(1 / row["weight"] - row["variance"], 0.0)))
+
+
+@compile_inline
 def is_rejected(row: RecordArray) -> bool:
     return bool(row["reading_weight"] > 0 and row["verdict"] == REJECTED)
 

@@ -6,6 +6,7 @@ from typing import TypeAlias
 from gridtwin.arrays import RecordArray
 from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline, widen_integer
 from gridtwin.estimation.measurements.readings import (
+    get_observed_excess,
     is_determined,
     is_observed,
     is_outdated,
@@ -130,8 +131,8 @@ def get_estimated_flow(tables: Tables, index: int) -> Flow:
     if is_outdated(tables.ends, index):  # The readings around it precede the operation too.
         return 0.0, 0.0, math.inf, math.inf, widen_integer(tables.buses[end.bus].reading)
     p, q = tables.rows[first_row], tables.rows[first_row + 1]
-    p_variance = p.variance if is_observed(p) else (p.variance + p.excess if is_determined(p) else math.inf)
-    q_variance = q.variance if is_observed(q) else (q.variance + q.excess if is_determined(q) else math.inf)
+    p_variance = p.variance + (get_observed_excess(p) if is_observed(p) else p.excess if is_determined(p) else math.inf)
+    q_variance = q.variance + (get_observed_excess(q) if is_observed(q) else q.excess if is_determined(q) else math.inf)
     return (
         tables.estimates[first_row],
         tables.estimates[first_row + 1],

@@ -13,6 +13,7 @@ from gridtwin.estimation.compilation import (
 )
 from gridtwin.estimation.measurements.readings import (
     DEAD_VOLTAGE_PU,
+    get_observed_excess,
     is_determined,
     is_observed,
     is_outdated,
@@ -105,7 +106,7 @@ def _write_row(
     variance = max(variance, (math.sqrt(tables.doubts[index].protection_variance) + noise_sigma) ** 2)
     has_reading = row["reading_weight"] > 0
     if is_observed(row):
-        variance += min(row["excess"], max(1 / row["weight"] - row["variance"], 0.0))
+        variance += get_observed_excess(row)
         _write_value(target, value * scale, math.sqrt(variance) * scale, _OBSERVED, _MEASURED)
     elif is_determined(row) and (
         row["excess"] <= EXACT_EXCESS_RATIO * row["variance"] or _has_known_context(tables, index)
