@@ -177,7 +177,7 @@ class Aligner:
         evidence = evidence._replace(setting_changes=changes)
         self._network.set_capacity_changes(readings["capacity_change_mw"][region.bus_count : 2 * region.bus_count, 0])
         is_closed, is_live = self._find_live_part(self._network, evidence, region_steps, operations)
-        if self._model is None or not self._model.has_topology(is_closed, is_live):
+        if self._model is None or not self._model.has_topology(evidence, is_live):
             model = Sensitivities(region, self._network, evidence, is_closed, is_live)
             yield from model.compute_responses(evidence)
             self._model = model

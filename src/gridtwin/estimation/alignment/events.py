@@ -224,6 +224,7 @@ class EventFit:
             observations["variance"] += is_spanned * variances[observations["row"]]
 
         absences["variance"][self._rows["newest_us"] <= own.window_us[1] + EVENT_SPREAD_US] = UNINFORMATIVE_VARIANCE
+        observations["variance"][self._find_ambiguous_steps(own)] = UNINFORMATIVE_VARIANCE
         applied_keys = {event.operation_key for event in self.events}
         for operation in (item for item in self._operations if item is not own):
             absences["variance"] += (variances := self._get_prior_variances(operation))
@@ -266,6 +267,15 @@ class EventFit:
         rows = self._rows
         count = np.count_nonzero(rows["has_reading"] & (rows["confirmed_us"] < time_us) & (variances > rows["noise"]))
         return variances * max(count / parameters.SHARED_ERROR_SIGMAS**2, 1.0)
+
+    def _find_ambiguous_steps(self, own: Operation | SettingEvent) -> BoolArray:
+        """Return the steps that end shortly before the report of `own`, and that an earlier change may have caused."""
+        steps, (start_us, end_us) = self._steps, own.window_us
+        spans_other = np.zeros(len(steps), np.bool_)
+        for other_start_us, other_end_us in (item.window_us for item in self._operations + self._settings):
+            if other_end_us < end_us:
+                spans_other |= (steps["start_us"] <= other_end_us) & (other_start_us <= steps["end_us"])
+        return np.asarray(spans_other & (start_us <= steps["end_us"]) & (steps["end_us"] < end_us))
 
     def _find_lagging_rows(self, effects: FloatArray, window_us: tuple[int, int], since_us: int) -> BoolArray:
         """Return the readings from up to EVENT_SPREAD_US after a reported change that have not stepped with it."""

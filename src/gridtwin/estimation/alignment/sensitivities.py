@@ -16,6 +16,7 @@ from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, Int
 from gridtwin.estimation.alignment import likelihood, parameters
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.region import Region, RegionBuilder
+from gridtwin.estimation.network.layout import OPEN
 from gridtwin.estimation.parameters import RIVAL_SIGMAS
 from gridtwin.model.grid import Generators
 from gridtwin.model.state import SettingKind
@@ -169,6 +170,7 @@ class Sensitivities:
         self.element_rows = np.full(len(evidence.readings) + 1, -2)
         self.element_rows[self.elements] = 2 * np.arange(len(self.elements))
         self._is_closed, self._capacity_shares = is_closed, network.capacity_shares
+        self._is_end_open = evidence.ends["report"] == OPEN
         self.omitted_parts = network.label_parts(np.asarray(~is_live[network.end_node].any(axis=1)))
         """Of each node. Adjacent nodes share one if neither is live."""
         elements = self.elements.repeat(2)
@@ -189,9 +191,12 @@ class Sensitivities:
         self.patterns: RecordArray
         """PATTERN_DTYPE, shape (event_count, PATTERN_COUNT), for injections, shunts and last every branch."""
 
-    def has_topology(self, is_closed: BoolArray, is_live: BoolArray) -> bool:
-        has_same_units = np.array_equal(self._network.capacity_shares, self._capacity_shares)
-        return has_same_units and np.array_equal(is_closed, self._is_closed) and np.array_equal(is_live, self._is_live)
+    def has_topology(self, evidence: Evidence, is_live: BoolArray) -> bool:
+        return (
+            np.array_equal(evidence.ends["report"] == OPEN, self._is_end_open)
+            and np.array_equal(is_live, self._is_live)
+            and np.array_equal(self._network.capacity_shares, self._capacity_shares)
+        )
 
     def combine_branches(self, branches: tuple[int, ...], sizes: FloatArray) -> RecordArray:
         """Return the patterns of one event that changes all `branches` by about `sizes`, with shape (1, count)."""
@@ -323,6 +328,11 @@ class Sensitivities:
             np.pad((voltages[network.end_node[: len(ends), 0]] / np.abs(ends["tap"])) ** 2, padding, constant_values=1),
         )
         derivatives[~(self._is_closed & self._is_live[network.end_node].all(axis=1))] = 0.0
+        # A branch that is open at one end is a shunt at the other.
+        is_open = self._is_end_open[network.branch_ends]
+        stubs, sides = np.nonzero(~is_open & is_open[:, ::-1] & self._is_live[network.end_node[: len(ends)]])
+        charging = np.conj(ends["from_shunt"] + ends["to_shunt"])[stubs]
+        derivatives[stubs, sides, sides, 1] = 2 * charging * voltages[network.end_node[stubs, sides]] ** 2
         end_count, nodes, buses = network.end_node.size, network.end_node.ravel(), np.arange(bus_count)
         variables = (2 * network.end_node[:, None, :, None] + np.arange(2)).repeat(2, axis=1).ravel()
         shunts = 2 * evidence.shunts * voltages**2 * self._is_live[:bus_count]
