@@ -153,6 +153,9 @@ def test_a_load_that_stops_behind_an_unmetered_line_discredits_no_gateway(omitte
         pytest.param(2026, None, id="a step from an earlier operation does not date a later one"),
         pytest.param(2228, None, id="a step from a generator trip does not date the opening that cuts it off"),
         pytest.param(3264, None, id="a scan of all gateways probably follows a capacitor step but precedes it"),
+        pytest.param(5166, None, id="a generator trip moves the charging of a line that is open at one end"),
+        pytest.param(5194, None, id="a scan just before a reclose has stepped with the trip"),
+        pytest.param(13054, 2, id="an operation precedes its scanned status by more than the spread of reports"),
         pytest.param(11080, 2, id="an idle generator behind an undecided breaker may be online"),
     ],
 )

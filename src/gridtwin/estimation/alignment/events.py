@@ -223,7 +223,9 @@ class EventFit:
             is_spanned |= (steps["start_us"] <= since_us) & (since_us <= steps["end_us"])
             observations["variance"] += is_spanned * variances[observations["row"]]
 
-        absences["variance"][self._rows["newest_us"] <= own.window_us[1] + EVENT_SPREAD_US] = UNINFORMATIVE_VARIANCE
+        absences["variance"][np.abs(self._rows["newest_us"] - own.window_us[1]) <= EVENT_SPREAD_US] = (
+            UNINFORMATIVE_VARIANCE
+        )
         observations["variance"][self._find_ambiguous_steps(own)] = UNINFORMATIVE_VARIANCE
         applied_keys = {event.operation_key for event in self.events}
         for operation in (item for item in self._operations if item is not own):

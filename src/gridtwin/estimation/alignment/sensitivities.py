@@ -101,6 +101,11 @@ class Surroundings:
         is_contracted = (nodes[others] >= len(buses)).any(axis=1)
         self.other_impedances = impedances * np.where(is_contracted, parameters.CONTRACTED_IMPEDANCE_RATIO, 1.0)
 
+        breakers, periods_s = builder.system.breakers, np.zeros(len(branches))
+        np.fmax.at(periods_s, breakers.branch_index, builder.system.sensors.scan_period_s[breakers.sensor_index])
+        self.status_periods_us = (1e6 * periods_s[region.ends[self.branch_ends[:, 0]] // 2]).astype(np.int64)
+        """The longest scan period of each branch's statuses; 0 if none is declared."""
+
         generators = grid.generators
         capacities_mw = compute_regulating_capacities(generators) * generators.is_in_service
         self._model_capacities_mw = np.bincount(bus_node[generators.bus_index], capacities_mw, self.node_count)

@@ -174,14 +174,20 @@ class SwitchingLog:
                 listed[0] = listed[0]._replace(earliest_us=_find_earliest_time(transitions[0], flows, as_of_us))
             results += listed
         setting_times_us = (np.int64(as_of_us) - evidence.setting_changes["end_age_us"]).tolist()
-        return _group_changes(_split_interrupted_pairs(results, setting_times_us))
+        return [
+            item._replace(max_delay_us=item.max_delay_us + int(network.status_periods_us[list(item.branches)].max()))
+            for item in _group_changes(_split_interrupted_pairs(results, setting_times_us))
+        ]
 
     def list_report_windows(self, network: Surroundings) -> list[tuple[list[int], tuple[int, int]]]:
         """Return the nodes of each logged change's branch, and the times between which the change has happened."""
         return [
             (
                 network.end_node[branch].tolist(),
-                (item.time_us - SIMULTANEOUS_US, item.time_us + parameters.CLOCK_TOLERANCE_US),
+                (
+                    item.time_us - SIMULTANEOUS_US - int(network.status_periods_us[branch]),
+                    item.time_us + parameters.CLOCK_TOLERANCE_US,
+                ),
             )
             for branch, changes in self._changes.items()
             for item in changes
