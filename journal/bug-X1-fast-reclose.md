@@ -22,7 +22,7 @@ of 2 to 5 changes between two scans then showed more faults of this kind:
   That suspicion now needs a reading that had to step (`explanations/freezes.py`).
 
 **Failed attempts.** The log alone left 4 of 80 sequences with a false value. Each later batch of 240 new sequences had 3 to 5.
-Most of those are fixed; `tests/known_bugs/test_correct_telemetry.py` has the rest.
+Most of those are fixed; [X18](bug-X18-combined-changes.md) has the rest.
 
 **Test.** `tests/estimation/test_correct_telemetry.py` and `test_switching_sequences.py`.
 

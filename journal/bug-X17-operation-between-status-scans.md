@@ -4,6 +4,7 @@
 
 - A feeder opens. Until its status is scanned, its dead bus shows 1.019 ± 0.002 pu, after 1.003.
 - A feeder closes. Until its status is scanned, its load appears at the supplying bus: -61.1 ± 0.3 MW for -25.
+- A capacitor steps. Until its step is scanned, its power appears in a nearby load: 26.8 ± 1.5 Mvar for -6.
 - A line trips and recloses within 0.2 s, and one analog scan falls into the dead time. No status ever shows that. The scan passes
   as a generator's step, which gives 131 ± 5 MW for 64 until the generator is scanned, 4 s later.
 
@@ -15,12 +16,12 @@ the voltage sensor of bus 9, these two true states differ by under 1e-8 sigma in
 | Branch 10 has opened at bus 8 | 0 |
 | The load of bus 9 has stopped | 1.007 pu |
 
-So no number is right for both. For the other two forms this was argued, not computed.
+So no number is right for both. For the other forms this was argued, not computed.
 
-**Attempt.** The fixes of [X18](bug-X18-combined-changes.md) widen older scans, and change none of the three. In the third, the advanced
+**Attempt.** The fixes of [X18](bug-X18-combined-changes.md) widen older scans, and change none of these. In the last, the advanced
 readings already have a sigma of 39% of their shift: the fresh scan and the unchanged loads determine the wrong state.
 
-**Untried.** Publishing `unknown` around every step until each nearby status has been scanned again would end the first two forms, and
-would withhold right values after every load step. It cannot end the third.
+**Untried.** Publishing `unknown` around every step until each nearby status has been scanned again would end the first three forms, and
+would withhold right values after every load step. It cannot end the last.
 
 **Test.** `tests/known_bugs/test_correct_telemetry.py`.
