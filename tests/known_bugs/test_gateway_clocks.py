@@ -83,3 +83,12 @@ async def test_a_lost_batch_without_a_claim_is_judged_again_after_a_pause(tmp_pa
         client.start()
         await client.drain(TIMEOUT_S)
         assert read_qualities(shard) == {1: Quality.CLOCK_UNSYNCHRONIZED}
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="J4: a short pause looks like a delay until a sample")
+async def test_a_short_pause_of_the_machine_on_an_open_connection_is_flagged(tmp_path, gateway_machine):
+    async with start_shard(tmp_path) as shard, shard.create_client(clock=gateway_machine) as client:
+        pause_machine(gateway_machine, 2)
+        client.report("v", 1.0)
+        await client.drain(TIMEOUT_S)
+        assert read_qualities(shard) == {1: Quality.CLOCK_UNSYNCHRONIZED}
