@@ -21,6 +21,9 @@ POLL_INTERVAL_S = 0.25
 RELAY_TIMEOUT_S = 0.5
 WATERMARK_RETRY_DELAY_S = 0.02
 """Shorter than an attempt, so that a shard that returns is confirmed before its first version arrives."""
+OVERDUE_WATERMARK_AGE_S = STALE_AFTER_S / 2
+CONFIRMATION_TIMEOUT_S = 0.5
+"""Twice the failover timeout of clients, so that another node delivers first."""
 
 
 class SharedHeadReader(Generic[Head]):
@@ -132,13 +135,26 @@ class CurrencyMonitor:
 
     def find_stale_areas(self, has_frame: Mapping[int, bool]) -> list[int]:
         """Return the areas that had no frame, or whose shard has not answered this node for `STALE_AFTER_S`."""
-        oldest_s = self._read_clock_s() - STALE_AFTER_S
-        confirmed_shards = {shard for shard, polled_at_s in self._polled_at_s.items() if polled_at_s >= oldest_s}
+        confirmed_shards = self._find_confirmed_shards(STALE_AFTER_S)
         return [
             area
             for area, is_framed in has_frame.items()
             if not is_framed or area % self._shard_count not in confirmed_shards
         ]
+
+    async def wait_for_watermarks(self, areas: Iterable[int]) -> None:
+        """Wait up to CONFIRMATION_TIMEOUT_S while the watermark of the shard of one of `areas` is overdue."""
+        if len(self._find_confirmed_shards(OVERDUE_WATERMARK_AGE_S)) == self._shard_count:
+            return
+        shards, deadline_s = {area % self._shard_count for area in areas}, time.monotonic() + CONFIRMATION_TIMEOUT_S
+        while shards - self._find_confirmed_shards(OVERDUE_WATERMARK_AGE_S):
+            if time.monotonic() >= deadline_s:
+                return
+            await asyncio.sleep(WATERMARK_RETRY_DELAY_S)
+
+    def _find_confirmed_shards(self, max_age_s: float) -> set[int]:
+        oldest_s = self._read_clock_s() - max_age_s
+        return {shard for shard, polled_at_s in self._polled_at_s.items() if polled_at_s >= oldest_s}
 
     async def run(self, get_watermark: Callable[[int], Awaitable[int]], shards: Iterable[int]) -> None:
         async def poll_shard(shard: int) -> None:

@@ -85,6 +85,10 @@ class _Connection:
                     subscriber.confirm_head(generation, (await services.heads.get_head()).version)
                 except UnavailableError as error:
                     await asyncio.sleep(error.retry_after_s)
+            if services.feed.snapshot is not None:
+                # A shard that supplied a frame is healthy, so another node can confirm it if this one cannot.
+                records = services.feed.snapshot.records
+                await services.currency.wait_for_watermarks(a for a in subscriber.areas if records[a].has_frame)
             snapshot = services.feed.snapshot
             if snapshot is not None and (update := subscriber.create_update(snapshot)) is not None:
                 await self._socket.send_bytes(update)
