@@ -124,6 +124,17 @@ class Process:
     def avoid_hosts(self, hosts):
         self.world.avoided_hosts.update(hosts)
 
+    async def get_watermark(self, shard, timeout_s):
+        await self.require_shard_link(shard, timeout_s)
+        if shard in self.world.lost_shards:
+            raise UnavailableError("every replica is down")
+        return await self.call_stores(lambda: 0, timeout_s)
+
+    async def require_shard_link(self, shard, timeout_s):
+        if (self.name, shard) in self.world.blocked_links:
+            await asyncio.sleep(timeout_s)
+            raise UnavailableError(f"{shard=} is unreachable from {self.name}")
+
     async def fetch_frames(self, shard, areas, as_of_us, previous_cuts, timeout_s, model_hash):
         def create_frames():
             if shard in self.world.lost_shards:
@@ -141,6 +152,7 @@ class Process:
                 frames=[frame] * len(areas), cut=b"%d" % offset, arrival_delay_us=self.world.arrival_delay_us
             )
 
+        await self.require_shard_link(shard, timeout_s)
         await asyncio.sleep(min(self.world.frame_delay_s, timeout_s))
         return await self.call_stores(create_frames, max(0, timeout_s - self.world.frame_delay_s))
 

@@ -46,6 +46,9 @@ class WorkerMonitor:
         self._suspicion_counts: Counter[str] = Counter()
         """How often each worker has been at an end of a lost message since the last commit."""
         self._cut_off_since_s: dict[str, float] = {}
+        self.missed_shards: dict[str, list[int]] = {}
+        """For each worker that lacked frames in the newest finished attempt, their shards."""
+        self._confirmed_cut_off: set[str] = set()
 
     def record_silence(self, silence_s: float, now_s: float) -> None:
         """Adapt `suspicion_timeout_s` to the time between two heartbeats of one node, unless that was a failure."""
@@ -131,12 +134,20 @@ class WorkerMonitor:
         reached = {shard for result in results.values() for shard in result.reached_shards}
         names = [name for name, result in results.items() if not reached.isdisjoint(result.missed_shards)]
         self._cut_off_since_s = {name: self._cut_off_since_s.get(name, now_s) for name in names}
+        self.missed_shards = {name: result.missed_shards for name, result in results.items() if result.missed_shards}
+        self._confirmed_cut_off &= self.missed_shards.keys()
+
+    def confirm_cut_off(self, name: str) -> None:
+        """Note a failed probe of a shard that another worker reaches. It counts if the next result lacks frames too."""
+        self._confirmed_cut_off.add(name)
 
     def find_cut_off_worker(self, now_s: float) -> str | None:
-        """Return a worker that keeps getting no frames from a healthy shard, once for each CUT_OFF_TIMEOUT_S."""
-        name = next((name for name, since in self._cut_off_since_s.items() if now_s - since > CUT_OFF_TIMEOUT_S), None)
+        """Return a worker that keeps getting no frames from a healthy shard, once for each timeout or failed probe."""
+        expired = (name for name, since_s in self._cut_off_since_s.items() if now_s - since_s > CUT_OFF_TIMEOUT_S)
+        name = next(expired, min(self._confirmed_cut_off, default=None))
         if name is not None:
-            del self._cut_off_since_s[name]
+            self._cut_off_since_s.pop(name, None)
+            self._confirmed_cut_off.discard(name)
         return name
 
 

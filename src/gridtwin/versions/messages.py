@@ -92,6 +92,12 @@ class CheckLinks(msgspec.Struct):
     resets_log_links: bool
 
 
+class ProbeShards(msgspec.Struct):
+    """A worker answers with the list of those of `shards` that it reaches."""
+
+    shards: list[int]
+
+
 class BoundaryMessage(msgspec.Struct):
     attempt: AttemptId
     sender_index: int

@@ -25,7 +25,7 @@ from gridtwin.versions.checked_store import get_witness
 from gridtwin.versions.clock_correction import ClockCorrection
 from gridtwin.versions.head import HeadWriter, TermLostError
 from gridtwin.versions.lateness import MAX_LAG_STEP_US, LagController
-from gridtwin.versions.links import check_worker_links
+from gridtwin.versions.links import check_worker_links, is_worker_cut_off
 from gridtwin.versions.manifest import Manifest
 from gridtwin.versions.membership import PROBATION_S, WorkerMonitor, place_areas
 from gridtwin.versions.messages import (
@@ -145,6 +145,7 @@ class Sequencer:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._run_ticks())
             tasks.create_task(self._check_returning_workers())
+            tasks.create_task(self._check_missed_shards())
             while True:
                 try:
                     await self._wait_for_takeover()
@@ -180,14 +181,28 @@ class Sequencer:
 
     async def _check_returning_workers(self) -> None:
         """A standby checks too, so that it starts its term with the same workers."""
+        peers, shards = self._context.peers, range(self._context.config.shard_count)
         while True:
             await asyncio.sleep(LINK_CHECK_INTERVAL_S)
             unchecked, checked = self._monitor.plan_link_checks(self._running_s)
             for name in unchecked:
                 started_at_s = self._running_s
-                if await check_worker_links(self._context.peers, self._addresses, name, checked):
+                has_links, is_cut_off = await asyncio.gather(
+                    check_worker_links(peers, self._addresses, name, checked),
+                    is_worker_cut_off(peers, self._addresses, name, checked, shards),
+                )
+                if has_links and not is_cut_off:
                     self._monitor.confirm_links(name, started_at_s)
                     checked.append(name)
+
+    async def _check_missed_shards(self) -> None:
+        """Distinguish a lost shard from a failed link, which results cannot if only one worker uses the shard."""
+        while True:
+            await asyncio.sleep(LINK_CHECK_INTERVAL_S)
+            for name, shards in self._monitor.missed_shards.items() if self._is_leader else ():
+                others = [other for other in self._monitor.plan_link_checks(self._running_s)[1] if other != name]
+                if await is_worker_cut_off(self._context.peers, self._addresses, name, others, shards):
+                    self._monitor.confirm_cut_off(name)
 
     async def _wait_for_takeover(self) -> None:
         """Return as the leader of a new term, once the last one has neither sent heartbeats nor committed."""

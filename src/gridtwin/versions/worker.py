@@ -32,7 +32,7 @@ from gridtwin.versions.frames import FrameFetcher
 from gridtwin.versions.heartbeat import start_heartbeat_thread
 from gridtwin.versions.idle import IdleRunner
 from gridtwin.versions.lateness import LatenessMeter
-from gridtwin.versions.links import check_links, find_standby_shards, keep_frame_links
+from gridtwin.versions.links import check_links, find_standby_shards, keep_frame_links, probe_shards
 from gridtwin.versions.manifest import Manifest, PartRef
 from gridtwin.versions.messages import (
     MAX_AS_OF_LEAD_US,
@@ -42,6 +42,7 @@ from gridtwin.versions.messages import (
     BoundaryMessage,
     CheckLinks,
     FramesDelayed,
+    ProbeShards,
     RunAttempt,
     WorkerHeartbeat,
 )
@@ -134,6 +135,7 @@ class Worker:
         context.server.register(RunAttempt, self._start_attempt)
         context.server.register(BoundaryMessage, self._deliver_message)
         context.server.register(CheckLinks, self._check_links)
+        context.server.register(ProbeShards, self._probe_shards)
 
     def create_heartbeat(self) -> WorkerHeartbeat:
         name, models = self._context.node.name, self.models
@@ -193,6 +195,9 @@ class Worker:
         log_nodes = self._context.config.get_nodes("log") if request.resets_log_links else []
         required = [self._addresses[name] for name in request.workers]
         return asyncio.create_task(check_links(self._context.peers, required, [node.rpc_address for node in log_nodes]))
+
+    def _probe_shards(self, request: ProbeShards) -> asyncio.Task[list[int]]:
+        return asyncio.create_task(probe_shards(self._frame_client, request.shards))
 
     def _start_attempt(self, request: RunAttempt) -> asyncio.Task[AttemptResult]:
         key = request.attempt[:2]
