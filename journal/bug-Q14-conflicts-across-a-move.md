@@ -10,6 +10,19 @@
 
 **Cost.** One more request for each page, but the last, of a moved gateway.
 
-**Remains.** The old shard acknowledges readings for about 0.3 s after the activation's as-of time. Past states of that time read only the new key, so they
-trust a second value: `tests/known_bugs/test_moved_gateways.py`. A copy to the new key cannot precede the acknowledgement, because the change may
-be abandoned, and a later copy needs durable progress. Neither that nor a past frame from two shards was built.
+## Past states
+
+**Cause.** The old shard acknowledges readings for about 0.3 s after the activation's as-of time. Past states of that time read only the new key, so they
+lacked those readings, and trusted a second value.
+
+**Fix.** A copy cannot precede the acknowledgement, because the change may be abandoned. So each replica of the old shard, once it has activated the
+model and closed the gateway's connections, forwards the readings from 5 s before the activation on to the new key, and retries until they are durable.
+Copies count once, and carry no claims. A lookup in the old shard for each new batch was rejected: live ingest would depend on two shards.
+The first attempt forwarded empty batches, because `encode_batch` leaves `reading_count` to the log node.
+
+**Test.** `test_a_past_state_after_the_move_has_the_readings_and_conflicts_of_the_earlier_key`.
+
+**Cost.** Three copies of about 5 s of each moved gateway's readings.
+
+**Remains**, by reading the code. The progress is not durable: a replica that crashes at the activation relies on the other two, which may have read
+earlier. Readings from over 5 s before the activation are not forwarded, which matters only for sensors whose readings last longer.

@@ -14,7 +14,7 @@ from gridtwin.cluster.initialization import get_profile_path, initialize_cluster
 from gridtwin.cluster.layout import Layout
 from gridtwin.cluster.supervisor import Supervisor
 from gridtwin.errors import InvalidInputError
-from gridtwin.model.sensors import SensorKind
+from gridtwin.model.sensors import MAX_READING_AGE_US, SensorKind
 from gridtwin.model.system import get_gateway_areas
 from gridtwin.model.times import get_system_time_us, parse_time
 from gridtwin.runtime.config import EstimationConfig
@@ -134,3 +134,31 @@ async def test_a_replay_after_the_move_revises_the_time_before_it(cluster, small
     assert await get_past_label() == "observed"
     readings = await client.read_readings(time_us - 1000, time_us, gateway_id=cluster.gateway_id)
     assert len(readings) == len(cluster.values)
+
+
+async def test_a_past_state_after_the_move_has_the_readings_and_conflicts_of_the_earlier_key(cluster):
+    client, gateway = cluster.client, cluster.field.clients[cluster.gateway_id]
+    cluster.field.values[cluster.gateway_id] = cluster.values
+    await cluster.wait_for_later_state()
+    update = await client.get_update()
+    old_hash = update.model_hash
+    await cluster.move_gateway(1)
+    while update.model_hash == old_hash:
+        update = await client.get_update(version=update.version + 1)
+    await gateway.drain(TIMEOUT_S)
+    start_us = update.as_of_us - MAX_READING_AGE_US
+    readings = await client.read_readings(start_us, get_system_time_us(), gateway_id=cluster.gateway_id)
+    time_us = int(readings["event_time_us"][readings["sensor_index"] < len(cluster.small_system.sensors)].max())
+
+    async def is_observed():
+        version = (await client.get_status()).version
+        state = json.loads(await client.export_past_state(max(time_us, update.as_of_us) + 1, version))
+        return cluster.get_bus(state)["voltage_pu"]["label"] == "observed"
+
+    await wait_until(is_observed)
+    for sensor_id, value in cluster.values.items():
+        if sensor_id.startswith("v"):
+            gateway.report(sensor_id, value + 0.001, time_us)
+    await gateway.drain(TIMEOUT_S)
+    await cluster.wait_for_later_state()
+    assert not await is_observed()

@@ -46,7 +46,7 @@ class OverrideRequest(msgspec.Struct, frozen=True):
 
 
 class EarlierBatches(msgspec.Struct, frozen=True):
-    """Validated batches of gateways that have left the receiver's shard. Answered with None once they are durable."""
+    """Validated batches that moved gateways sent under another key. Answered with None once they are durable."""
 
     payload: bytes
     min_event_us: int

@@ -1,4 +1,4 @@
-"""Copies what a moved gateway sends about the time before its move to its earlier keys and shards.
+"""Copies a moved gateway's readings from the key and shard that stored them to those of their event time.
 
 A past state uses the model of its time, and therefore reads only the key and the shard that the gateway had then.
 """
@@ -9,15 +9,31 @@ from collections import defaultdict
 from collections.abc import Callable
 
 import numpy as np
+import structlog
 
-from gridtwin.arrays import BoolArray, RecordArray
+from gridtwin.arrays import BoolArray, IndexArray, RecordArray
+from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.ingest.messages import EarlierBatches
 from gridtwin.ingest.points import GatewayPoints
 from gridtwin.log.client import ShardClient
-from gridtwin.model.sensors import Quality
-from gridtwin.protocol.batch import HAS_FUTURE_READINGS, HEADER_DTYPE, HEADER_SIZE, READING_DTYPE
+from gridtwin.model.sensors import MAX_READING_AGE_US, Quality
+from gridtwin.protocol.batch import (
+    HAS_FUTURE_READINGS,
+    HEADER_DTYPE,
+    HEADER_SIZE,
+    MAX_CLOCK_LEAD_US,
+    READING_DTYPE,
+    Batch,
+    create_batches,
+    encode_batch,
+)
+from gridtwin.telemetry.queries import TelemetryQueries
 
 COPY_TIMEOUT_S = 2.0
+FORWARD_PAGE_READING_COUNT = 10_000
+FORWARD_RETRY_DELAY_S = 1.0
+
+logger = structlog.get_logger()
 
 
 class BatchCopier:
@@ -51,6 +67,53 @@ class BatchCopier:
                 for shard, items in copies.items()
             )
         )
+
+    async def forward_readings(self, points: GatewayPoints, earlier_keys: list[int], closed_at_us: int) -> None:
+        """Copy the readings of `earlier_keys` that states of the active model can use to their gateways' newest keys.
+
+        A log node acknowledges under the earlier key until it learns of the activation, at `closed_at_us`.
+        """
+        start_us = min(self._get_activation_us(), closed_at_us) - MAX_READING_AGE_US
+        end_us = closed_at_us + MAX_CLOCK_LEAD_US + 1
+        queries = TelemetryQueries(points.catalog.system, self._shards)
+        catalog = queries.catalog
+        point_index = await asyncio.to_thread(lambda: catalog.point_index)
+        sensors, after = np.concatenate([catalog.sensor_key[catalog.get_points(key)] for key in earlier_keys]), None
+        while len(sensors):
+            try:
+                page = await queries.read_readings(
+                    sensors.tolist(), start_us, end_us, FORWARD_PAGE_READING_COUNT, after
+                )
+                page_points = point_index[page.readings["sensor_index"]]
+                keys = catalog.get_gateway_keys(page_points)
+                for key in np.unique(keys).tolist():
+                    wire_index = page_points[keys == key] - catalog.point_start[key]
+                    await self._append_to_newest_key(points, key, wire_index, page.readings[keys == key])
+            except UnavailableError as error:
+                await asyncio.sleep(max(error.retry_after_s, FORWARD_RETRY_DELAY_S))
+            except GridtwinError as error:
+                logger.error("readings_not_forwarded", gateway_keys=earlier_keys, error=str(error))
+                return
+            else:
+                if (after := page.next_after) is None:
+                    return
+
+    async def _append_to_newest_key(
+        self, points: GatewayPoints, earlier_key: int, wire_index: IndexArray, readings: RecordArray
+    ) -> None:
+        gateways, times_us = points.catalog.gateways, readings["event_time_us"]
+        key = points.gateway_keys[gateways.id[earlier_key].decode()]
+        batches = create_batches(wire_index, times_us, readings["value"], readings["quality"])
+        payload = b"".join(_create_copy(points, _encode_counted_batch(batch), 0, key) for batch in batches)
+        request = EarlierBatches(payload, int(times_us.min()), int(times_us.max()))
+        shard = int(gateways.area[key]) % self._shards.shard_count
+        await self._shards.call(shard, request, types.NoneType, COPY_TIMEOUT_S, channel="copies")
+
+
+def _encode_counted_batch(batch: Batch) -> bytearray:
+    message = bytearray(encode_batch(batch, 0, 0))
+    np.frombuffer(message, HEADER_DTYPE, 1)["reading_count"] = batch.reading_count
+    return message
 
 
 def _create_copy(points: GatewayPoints, payload: bytearray, offset: int, gateway_key: int) -> bytes:

@@ -93,6 +93,8 @@ class IngestServer:
         self._fallbacks = list_fallback_addresses(context.config, replica.shard)
         self._announced_replicas = [member.public_address for member in replica.get_members()]
         copier = BatchCopier(self._shard_client, lambda: context.models.active_since_us or context.clock.get_time_us())
+        self._copier = copier
+        self._forward_tasks: set[asyncio.Task[None]] = set()
         self._committer = Committer(self._points, replica, self._admission, self._shares, context.clock, copier)
         self._wrong_clocks = WrongClockTable()
         self._collectors = {
@@ -126,6 +128,8 @@ class IngestServer:
             await self._commit_forever(poller)
         finally:
             poller.close()
+            for task in self._forward_tasks:
+                task.cancel()
 
     def handle_hello(self, connection: GatewayConnection, hello: wire.Hello) -> BatchHandler | None:
         principal = self._context.security.credentials.authenticate(hello.credential)
@@ -233,6 +237,12 @@ class IngestServer:
                 is_replaced = table_hash is not None and points.is_earlier_table(gateway_id, table_hash)
                 if points.gateway_keys[gateway_id] != key or (is_replaced and table_hash != points.get_table_hash(key)):
                     connection.close()
+        is_local = gateways.area % self._context.config.shard_count == self._replica.shard
+        previous_keys = previous.newest_gateway_keys.items()
+        if keys := [key for name, key in previous_keys if is_local[key] and points.gateway_keys[name] != key]:
+            task = asyncio.create_task(self._copier.forward_readings(points, keys, self._context.clock.get_time_us()))
+            self._forward_tasks.add(task)
+            task.add_done_callback(self._forward_tasks.discard)
 
     def handle_backlog(self, connection: GatewayConnection) -> None:
         if connection.backlog_reading_count:
