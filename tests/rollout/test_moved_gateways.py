@@ -156,9 +156,9 @@ async def test_a_past_state_after_the_move_has_the_readings_and_conflicts_of_the
         return cluster.get_bus(state)["voltage_pu"]["label"] == "observed"
 
     await wait_until(is_observed)
-    for sensor_id, value in cluster.values.items():
-        if sensor_id.startswith("v"):
-            gateway.report(sensor_id, value + 0.001, time_us)
+    for row in list_sensor_rows(cluster.small_system, 0, SensorKind.VOLTAGE_PU):
+        sensor_id = cluster.small_system.sensors.id[row].decode()
+        gateway.report(sensor_id, cluster.values[sensor_id] + 0.001, time_us)
     await gateway.drain(TIMEOUT_S)
     await cluster.wait_for_later_state()
     assert not await is_observed()
