@@ -16,7 +16,7 @@ from gridtwin.cluster.supervisor import Supervisor
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.sensors import MAX_READING_AGE_US, SensorKind
 from gridtwin.model.system import get_gateway_areas
-from gridtwin.model.times import get_system_time_us, parse_time
+from gridtwin.model.times import format_time, get_system_time_us, parse_time
 from gridtwin.runtime.config import EstimationConfig
 from gridtwin.verification.model_edits import EditedModel
 from tests.polling import TIMEOUT_S
@@ -150,15 +150,14 @@ async def test_a_past_state_after_the_move_has_the_readings_and_conflicts_of_the
     readings = await client.read_readings(start_us, get_system_time_us(), gateway_id=cluster.gateway_id)
     time_us = int(readings["event_time_us"][readings["sensor_index"] < len(cluster.small_system.sensors)].max())
 
-    async def is_observed():
-        version = (await client.get_status()).version
-        state = json.loads(await client.export_past_state(max(time_us, update.as_of_us) + 1, version))
-        return cluster.get_bus(state)["voltage_pu"]["label"] == "observed"
+    async def list_voltage_readings():
+        parameters = {"bus_id": cluster.bus_id, "time": format_time(max(time_us, update.as_of_us) + 1)}
+        parameters["version"] = (await client.get_status()).version
+        items = (await client.request_json("GET", "/v1/provenance", parameters))["readings"]
+        return [item for item in items if item["kind"] == "voltage_pu" and item["event_time"]]
 
-    await wait_until(is_observed)
-    for row in list_sensor_rows(cluster.small_system, 0, SensorKind.VOLTAGE_PU):
-        sensor_id = cluster.small_system.sensors.id[row].decode()
-        gateway.report(sensor_id, cluster.values[sensor_id] + 0.001, time_us)
+    for item in await wait_until(list_voltage_readings):
+        gateway.report(item["sensor_id"], item["value"] + 0.001, parse_time(item["event_time"]))
     await gateway.drain(TIMEOUT_S)
     await cluster.wait_for_later_state()
-    assert not await is_observed()
+    assert {item["status"] for item in await list_voltage_readings()} == {"identity_conflict"}
