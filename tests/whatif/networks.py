@@ -20,6 +20,16 @@ def create_network(bus_count, *lines, rating_mva=1000):
     return net
 
 
+def create_parallel_network(load_mw, load_mvar):
+    """Return a load at bus 1 that an external grid supplies through line 0 and line 1, of 3 + 30j ohms."""
+    net = create_network(2, (0, 1), (0, 1))
+    net.line.loc[1, ["r_ohm_per_km", "x_ohm_per_km"]] = 3.0, 30.0
+    pandapower.create_ext_grid(net, 0, 1.02)
+    pandapower.create_load(net, 1, load_mw, load_mvar)
+    pandapower.set_user_pf_options(net, enforce_q_lims=True)
+    return net
+
+
 def solve_network(net, open_lines=()):
     net = copy.deepcopy(net)
     net.line.loc[list(open_lines), "in_service"] = False

@@ -41,3 +41,14 @@ def test_an_overload_that_a_lower_bound_shows_is_not_new(tmp_path):
     result = run_actions(system, state, [("lose_branch", 1)])
     assert result.violations == []
     assert [(item.kind, item.element_id) for item in result.existing_violations] == [("overload", 0)]
+    assert result.existing_violations[0].is_lower_bound
+
+
+def test_an_overload_that_only_the_base_case_shows_is_not_new(tmp_path):
+    model = create_network(3, (0, 1), (0, 2), rating_mva=50)
+    pandapower.create_ext_grid(model, 0, 1.02)
+    pandapower.create_loads(model, [1, 2], [45, 10], [35, 1])
+    system, state = estimate_network(tmp_path, model, omitted_sensors=("q0from", "q0to", "v1"))
+    result = run_actions(system, state, [("lose_branch", 1)])
+    assert result.violations == []
+    assert [(item.element_id, item.label) for item in result.existing_violations] == [(0, "simulated")]

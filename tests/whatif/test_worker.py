@@ -148,3 +148,19 @@ async def test_a_line_without_status_sensors_that_has_tripped_is_listed(worker, 
     worker.reader.get_head.return_value = SimpleNamespace(version=2)
     worker.reader.read_states.side_effect = lambda manifest, _: [estimates[manifest.version - 1][1]]
     assert await worker.send(ListSwitchedBreakers(1)) == ["branch 1"]
+
+
+@pytest.mark.filterwarnings("ignore")
+async def test_a_feeder_without_status_sensors_is_listed_when_its_bus_is_de_energized(worker, tmp_path):
+    model = create_network(3, (0, 1), (1, 2))
+    pandapower.create_ext_grid(model, 0, 1.02)
+    pandapower.create_loads(model, [1, 2], 30, 10)
+    (system, before), (_, after) = (
+        estimate_network(tmp_path, model, solve_network(model, lines), ("cb1from", "cb1to")) for lines in ([], [1])
+    )
+    # As a cluster publishes the trip: bus 2 is de-energized, and the flows of line 1 do not prove an open end.
+    after.energized["value"][2], after.energized["label"][2] = 0, Label.OBSERVED
+    worker.reader.load_model.return_value = system
+    worker.reader.get_head.return_value = SimpleNamespace(version=2)
+    worker.reader.read_states.side_effect = lambda manifest, _: [before if manifest.version == 1 else after]
+    assert await worker.send(ListSwitchedBreakers(1)) == ["branch 1"]

@@ -118,7 +118,8 @@ def _format_job(job: WhatIfJob) -> Iterator[str]:
         yield f"Final: {len(result.flow_changes) - MAX_PRINTED_COUNT} more changed flows; see --json"
     for title, violations in (("Final", result.violations), ("Existing", result.existing_violations)):
         for item in violations[:MAX_PRINTED_COUNT]:
-            yield f"{title} {item.kind} at {item.element_id}: {item.value:g} ({item.label})"
+            value = f"{'at least ' * item.is_lower_bound}{item.value:g}"
+            yield f"{title} {item.kind} at {item.element_id}: {value} ({item.label})"
         if len(violations) > MAX_PRINTED_COUNT:
             yield f"{title}: {len(violations) - MAX_PRINTED_COUNT} more violations; see --json"
     yield from (f"Assumed: {text}" for text in result.assumptions)

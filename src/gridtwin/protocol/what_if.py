@@ -56,6 +56,8 @@ class LimitViolation(msgspec.Struct):
     value: float
     """Percent of the rating, or per unit of voltage."""
     label: Literal["observed", "inferred", "simulated"]
+    is_lower_bound: bool = False
+    """The loading is unknown, and at least `value`."""
 
 
 class FlowChange(msgspec.Struct):
@@ -152,6 +154,7 @@ class WhatIfResult(msgspec.Struct, kw_only=True):
     violations: list[LimitViolation] = []
     """Those that the version did not have already, or that became worse."""
     existing_violations: list[LimitViolation] = []
+    """Those of the version. Where its value is unknown, those of the base case, labelled `simulated`."""
     flow_changes: list[FlowChange] = []
     """The largest changes, at most 1,000."""
     flow_change_count: int | None = None

@@ -6,10 +6,10 @@ from dataclasses import dataclass, replace
 import numpy as np
 from numpy.typing import NDArray
 
-from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, RecordArray
+from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, RecordArray
 from gridtwin.model.end_statuses import derive_end_statuses, get_model_end_statuses
 from gridtwin.model.generation import OUTPUT_SIGMAS, POWER_RESOLUTION_PU, estimate_generation, sum_scheduled_generation
-from gridtwin.model.graph import find_components
+from gridtwin.model.graph import find_components, find_group_maxima
 from gridtwin.model.grid import UNLIMITED_MW, Generators, Grid, get_end_buses
 from gridtwin.model.power_flow import sum_by_index
 from gridtwin.model.sensors import Position
@@ -67,7 +67,8 @@ class Assumptions:
     output_range_mw: FloatArray
     """Shape (2, generator_count): the lowest and the highest output that fit the injection of the generator's bus."""
     is_generator_idle: BoolArray
-    """Where a generator without a known status is assumed offline because its bus generates nothing."""
+    """Where a generator without a known status is assumed offline because its bus, or its DC line, has no power."""
+    model_setpoint_pu: FloatArray
     settings: RecordArray
     """The unknown rows of `State.settings`. `value` is the reported position, or NaN for the model's."""
 
@@ -86,8 +87,10 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
     is_dead = _find_dead_buses(state)
     is_closed, is_assumed, is_reported, is_isolating = _choose_positions(system, state, is_dead)
 
-    is_idle = _find_idle_generators(grid, state)
     generators = _add_external_grids(system.grid, grid.generators)
+    may_conduct = (is_closed | (is_assumed & ~is_isolating)).all(axis=0)
+    _, island = find_components(bus_count, *get_end_buses(grid)[may_conduct].T)
+    is_idle = _find_idle_generators(replace(grid, generators=generators), state, island)[: len(grid.generators)]
     bus = generators.bus_index
     is_running = generators.is_in_service & ~is_dead[bus]
     is_running[np.flatnonzero(is_idle)] = False
@@ -141,13 +144,18 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
         injection,
         division.output_range_mw,
         is_idle,
+        setpoint,
         settings[settings["label"] == Label.UNKNOWN],
     )
 
 
 def get_simulated_ends(system: System, state: State) -> BoolArray:
-    """Return which ends a what-if's base case closes, and which of them it assumes; shape (2, 2, branch_count)."""
-    return np.stack(_choose_positions(system, state, _find_dead_buses(state))[:2])
+    """Return which ends a what-if's base case closes, assumes, and opens beside a de-energized bus.
+
+    The shape is (3, 2, branch_count).
+    """
+    is_closed, is_assumed, _, is_isolating = _choose_positions(system, state, _find_dead_buses(state))
+    return np.stack([is_closed, is_assumed, is_isolating])
 
 
 def _find_dead_buses(state: State) -> BoolArray:
@@ -199,18 +207,41 @@ def _absorb_unknown_shunts(grid: Grid, state: State, injection_mvar: FloatArray)
         injection_mvar[buses] = np.where(np.isnan(balanced + injection_mvar[buses]), injection_mvar[buses], balanced)
 
 
-def _find_idle_generators(grid: Grid, state: State) -> BoolArray:
+def _find_idle_generators(grid: Grid, state: State, bus_island: IndexArray) -> BoolArray:
     """Return the generators in service, without a known status, whose bus's published generation is zero.
 
-    The model's status holds at a slack bus, and for a unit that can consume, such as storage.
+    The model's status holds at a slack bus, for a unit that can consume, such as storage, and for the only source of
+    an energized island. A DC terminal whose own output the version does not show stops with the other terminal.
     """
     generators, buses = grid.generators, np.arange(len(grid.buses), dtype=np.int32)
     is_bus_idle = estimate_generation(grid, buses, state.buses, sum_scheduled_generation(grid)).is_idle
     is_idle = generators.is_in_service & (is_bus_idle & ~grid.buses.is_slack)[generators.bus_index]
     is_idle &= generators.min_p_mw >= 0
     is_known = (state.settings["kind"] == SettingKind.GENERATOR_STATUS) & (state.settings["label"] != Label.UNKNOWN)
-    is_idle[state.settings["element_index"][is_known]] = False
-    return np.asarray(is_idle)
+    has_status = np.isin(np.arange(len(generators)), state.settings["element_index"][is_known])
+    is_idle = _exclude_required_sources(generators, state, bus_island, is_idle & ~has_status)
+
+    bus, line_number = generators.bus_index, generators.dc_line_number
+    is_running = generators.is_in_service & ~is_idle & ~_find_dead_buses(state)[bus]
+    is_stopped = is_running & (line_number > 0) & np.isin(line_number, line_number[~is_running])
+    is_shown = (np.bincount(bus, is_running, len(buses)) == 1) & (grid.buses.load_p_mw == 0)
+    is_shown &= state.buses["label"][:, 2] != Label.UNKNOWN
+    is_idle |= is_stopped & ~is_shown[bus] & ~has_status
+    return _exclude_required_sources(generators, state, bus_island, is_idle)
+
+
+def _exclude_required_sources(
+    generators: Generators, state: State, bus_island: IndexArray, is_idle: BoolArray
+) -> BoolArray:
+    """Return `is_idle` without the largest regulating unit of each energized island that has no other source."""
+    bus, island = generators.bus_index, bus_island[generators.bus_index]
+    is_source = generators.is_in_service & ~np.isnan(generators.voltage_setpoint_pu) & ~_find_dead_buses(state)[bus]
+    is_candidate = is_source & (state.energized["label"][bus] != Label.UNKNOWN)
+    rows = np.flatnonzero(is_candidate & ~np.isin(island, island[is_source & ~is_idle]))
+    is_idle = is_idle.copy()
+    if len(rows):
+        is_idle[rows[find_group_maxima(island[rows], generators.max_p_mw[rows])]] = False
+    return is_idle
 
 
 def _add_external_grids(grid: Grid, generators: Generators) -> Generators:

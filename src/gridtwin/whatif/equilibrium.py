@@ -174,10 +174,13 @@ def _solve_ac(case: Case) -> _Voltages:
     problem = newton.Problem(power, share * ~is_held.take(node_island), node_island, flags, regulated_nodes)
     result = network.solve_nodes(problem, references, node_start)
 
-    # A node's generators share its P in proportion to capacity, and its Q in proportion to their reactive ranges.
+    # A node's generators share its P in proportion to capacity, and are at equal fractions of their reactive ranges.
     balancing_mva = -base_mva * result.mismatch_pu.take(node) * ~result.is_diverged.take(regulator_island)
-    range_mvar = np.clip((generators.max_q_mvar - generators.min_q_mvar).take(rows), 1e-3, 1e5)
-    q_mvar[rows] = balancing_mva.imag * range_mvar / np.bincount(node, range_mvar).take(node)
+    min_mvar, max_mvar = np.clip([generators.min_q_mvar.take(rows), generators.max_q_mvar.take(rows)], -5e4, 5e4)
+    range_mvar = np.maximum(max_mvar - min_mvar, 1e-3)
+    midpoint_mvar = (min_mvar + max_mvar) / 2 * ~result.is_diverged.take(regulator_island)
+    deviation_mvar = balancing_mva.imag - np.bincount(node, midpoint_mvar).take(node)
+    q_mvar[rows] = midpoint_mvar + deviation_mvar * range_mvar / np.bincount(node, range_mvar).take(node)
     generators.p_mw[rows] += balancing_mva.real * generator_share / share.take(node)
     is_solved = has_source & ~result.is_diverged
     newton.scatter_voltages(bus_node, island, is_solved, result.voltage_pu, case.voltage_pu)

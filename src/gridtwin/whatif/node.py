@@ -222,7 +222,8 @@ class WhatIfWorker:
 
     async def _list_switched_breakers(self, message: ListSwitchedBreakers) -> list[str]:
         manifests = await self._reader.get_manifest(message.version), await self._reader.get_head()
-        (was_closed, _), (is_closed, is_assumed) = [await self._read_positions(manifest) for manifest in manifests]
+        was_closed = (await self._read_positions(manifests[0]))[0]
+        is_closed, is_assumed, is_isolating = await self._read_positions(manifests[1])
         old, new = [await self._reader.load_model(manifest) for manifest in manifests]
         rows, is_kept = find_rows(list_element_keys(new, "branch"), list_element_keys(old, "branch"))
         rows = np.where(is_kept, rows, 0)
@@ -230,6 +231,8 @@ class WhatIfWorker:
         ends = old.breakers.side, old.breakers.branch_index
         names = [name.decode() for name in old.sensors.id[old.breakers.sensor_index[is_switched[ends]]]]
         is_switched[ends] = False
+        # A de-energized bus does not show which end is open, so the branch is named instead of a breaker.
+        is_switched |= is_isolating[:, rows] & was_closed.all(axis=0) & is_kept
         return names + [f"branch {branch_id}" for branch_id in old.grid.branches.id[is_switched.any(axis=0)]]
 
 

@@ -23,10 +23,12 @@ from gridtwin.whatif.actions import Outage
 from gridtwin.whatif.cascade import MAX_STEP_COUNT, BaseCase, Outcome, get_rating_voltages, run_cascade, solve_base_case
 from gridtwin.whatif.case import Assumptions, Case, build_case, get_published_flows
 from gridtwin.whatif.equilibrium import REACTIVE_TOLERANCE_MVAR, Solution, expand_neighbourhood, get_branch_ends
+from gridtwin.whatif.setpoints import restore_limited_setpoints
 from gridtwin.whatif.variants import is_outcome_different, plan_variants, run_variant
 
 MAX_FLOW_CHANGE_COUNT = 1000
 MIN_FLOW_CHANGE_MW = 0.05
+MIN_LOADING_CHANGE_PERCENT = 0.5
 MAX_NAMED_GENERATOR_COUNT = 10
 WORSENING_FRACTION = 0.005
 WIDE_AREA_FRACTION = 0.1
@@ -68,6 +70,11 @@ def run_study(
     is_target = _find_targets(case, outage)
     if (obstacle := _find_obstacle(state, base, is_target)) is not None:
         return msgspec.structs.replace(result, cannot_answer=obstacle)
+    if len(ids := case.generators.id[restore_limited_setpoints(base, state, assumed.model_setpoint_pu)]):
+        result.assumptions.append(
+            f"{len(ids)} generators, such as {ids[:MAX_NAMED_GENERATOR_COUNT].tolist()}, are at a reactive limit, so "
+            "the version does not show their voltage setpoints. These are the model's."
+        )
     first = None
     for outcome in run_cascade(base, outage):
         first = first or outcome
@@ -175,6 +182,26 @@ def _compute_loadings(base: BaseCase, solution: Solution, flow_mva: ComplexArray
     return np.asarray(100 * compute_rated_flows(branches, np.abs(flow_mva), end_voltage_pu) / branches.rating_mva)
 
 
+def _describe_existing_violations(
+    result: wire.WhatIfResult, system: System, state: State, base: BaseCase, base_percent: FloatArray
+) -> dict[tuple[str, int], float]:
+    """List the violations before the actions, and return the value to compare with for each kind and element ID."""
+    grid, voltages = base.case.grid, state.buses[:, 0]
+    loadings, is_bound = compute_loading_bounds(system, state, range(system.partition.area_count))
+    published = _list_violations(grid, loadings["value"], voltages["value"], (loadings, voltages))
+    bounded_ids = set(grid.branches.id[is_bound].tolist())
+    for item in published:
+        item.is_lower_bound = item.kind == "overload" and item.element_id in bounded_ids
+    is_loading_unknown = is_bound | (loadings["label"] == Label.UNKNOWN)
+    is_voltage_unknown = (voltages["label"] == Label.UNKNOWN) & (result.mode == "ac")
+    loading_percent = np.where(is_loading_unknown, np.fmax(base_percent, loadings["value"]), np.nan)
+    voltage_pu = np.where(is_voltage_unknown, base.solution.magnitude_pu, np.nan)
+    simulated = _list_violations(grid, loading_percent, voltage_pu, None)
+    keys = {(item.kind, item.element_id) for item in published}
+    result.existing_violations = published + [item for item in simulated if (item.kind, item.element_id) not in keys]
+    return {(item.kind, item.element_id): item.value for item in published + simulated}
+
+
 def _describe_outcome(
     result: wire.WhatIfResult, system: System, state: State, base: BaseCase, outcome: Outcome
 ) -> None:
@@ -192,23 +219,21 @@ def _describe_outcome(
     result.islands = [wire.Island(*island) for island in zip(*columns, strict=True)]
     result.island_count = len(islands)
 
-    loadings, is_bound = compute_loading_bounds(system, state, range(system.partition.area_count))
-    voltages = state.buses[:, 0]
-    result.existing_violations = _list_violations(grid, loadings["value"], voltages["value"], (loadings, voltages))
-    magnitude = np.abs(solution.voltage_pu) * (1 if result.mode == "ac" else np.nan)
     loading_percent = _compute_loadings(base, solution, flow_mva)
+    base_percent = _compute_loadings(base, base.solution, base.flow_mva)
+    existing = _describe_existing_violations(result, system, state, base, base_percent)
+    magnitude = np.abs(solution.voltage_pu) * (1 if result.mode == "ac" else np.nan)
     final = _list_violations(grid, loading_percent, magnitude, None)
-    # A loading of which the version has only a lower bound is compared with that of the base case.
-    base_percent = np.fmax(_compute_loadings(base, base.solution, base.flow_mva), loadings["value"])
-    earlier_percent = np.where(is_bound & (loadings["value"] > 100), base_percent, loadings["value"])
-    earlier = _list_violations(grid, earlier_percent, voltages["value"], None)
-    existing = {(item.kind, item.element_id): item.value for item in earlier}
     result.violations = [item for item in final if _is_worse(item, existing.get((item.kind, item.element_id)))]
 
-    change_mw = np.nan_to_num(np.abs(flow_mva[0].real - base.flow_mva[0].real))
-    rows = np.flatnonzero(change_mw > MIN_FLOW_CHANGE_MW)
+    # A branch that is open at one end has no offset in `base.flow_mva`, and no flow at all in DC mode.
+    is_end_lost = (base.solution.is_energized & ~solution.is_energized)[get_branch_ends(base.case)]
+    earlier_mva = np.where(is_end_lost, base.solution.flow_mva + base.offset_mva, base.flow_mva)
+    change_mva = np.nan_to_num(np.abs(flow_mva - earlier_mva)).max(axis=0)
+    is_loading_changed = np.abs(loading_percent - base_percent) > MIN_LOADING_CHANGE_PERCENT
+    rows = np.flatnonzero((change_mva > MIN_FLOW_CHANGE_MW) | is_loading_changed)
     result.flow_change_count = len(rows)
-    rows = rows[np.argsort(-change_mw[rows], kind="stable")[:MAX_FLOW_CHANGE_COUNT]]
+    rows = rows[np.argsort(-change_mva[rows], kind="stable")[:MAX_FLOW_CHANGE_COUNT]]
     published = state.branches[rows, 0]
     columns = (grid.branches.id[rows].tolist(), published["value"].tolist(), published["label"].tolist())
     p_mw, q_mvar = flow_mva[:, rows].real, flow_mva[:, rows].imag * (1 if result.mode == "ac" else np.nan)
@@ -328,7 +353,7 @@ def _describe_assumptions(
     result.assumptions.append(
         "Other taps, shunts and generator statuses are the version's, or else the model's. Generators have the "
         "model's limits; one without a capacity has no reserve above its schedule. The load at a generator's bus is "
-        "the model's, as far as those limits allow."
+        "the model's, as far as those limits allow. Loads, SVCs, converters and extended wards have constant power."
     )
 
 

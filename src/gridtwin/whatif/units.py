@@ -89,6 +89,8 @@ def _schedule_dc_lines(
 ) -> tuple[FloatArray, BoolArray]:
     """Return the schedules, with each DC line at the power that a terminal shows, and the other lines' terminals."""
     p_mw, is_assumed = generators.p_mw.copy(), generators.dc_line_number > 0
+    is_stopped = is_assumed & np.isin(generators.dc_line_number, generators.dc_line_number[~generators.is_in_service])
+    p_mw[is_stopped], is_assumed[is_stopped] = np.where(is_shown, shown_mw, 0)[is_stopped], False
     for row in np.flatnonzero(is_assumed & is_shown):
         is_on_line = generators.dc_line_number == generators.dc_line_number[row]
         p_mw[is_on_line & ~is_shown] -= shown_mw[row] - generators.p_mw[row]

@@ -1,0 +1,12 @@
+# Z12: a job did not warn of the trip of a radial feeder without status sensors
+
+**Found by** an independent, model-run test of the what-if fixes.
+The job said 90 MW; after the trip the same request lost 30.
+
+**Cause.** Z4's fix ignored every assumed end, including those that are assumed open beside a de-energized bus.
+
+**Fix.** A branch that conducted in the job and now borders a de-energized bus is named. Its breakers are not, since either may be the open one.
+
+**Test.** `test_a_line_without_status_sensors_that_has_tripped_is_listed[radial]` in tests/whatif/test_worker.py.
+
+**Cost.** None known.
