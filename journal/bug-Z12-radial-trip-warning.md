@@ -7,6 +7,7 @@ The job said 90 MW; after the trip the same request lost 30.
 
 **Fix.** A branch that conducted in the job and now borders a de-energized bus is named. Its breakers are not, since either may be the open one.
 
-**Test.** `test_a_line_without_status_sensors_that_has_tripped_is_listed[radial]` in tests/whatif/test_worker.py.
+**Test.** `test_a_feeder_without_status_sensors_is_listed_when_its_bus_is_de_energized` in tests/whatif/test_worker.py. It marks the bus as
+de-energized itself: a first version used the offline estimate alone, which leaves that bus unknown, and failed with the fix too.
 
 **Cost.** None known.

@@ -7,7 +7,8 @@ Losing a bus with 120 MW of load gave a loss of 39.9 MW.
 terminal had the same effect.
 
 **Fix.** If one terminal is offline or de-energized, the other has no active power unless its own injection shows some. Without a known
-status it is offline too, and listed.
+status it is offline too, and listed. A related mistake: a lone terminal whose injection is unknown counted as showing the line's power, so
+`assumed_outputs` omitted it. It is now listed (tests/whatif/test_partial_measurements.py).
 
 **Test.** `test_a_stopped_dc_line_has_no_power_at_the_terminal_beside_a_load` in tests/whatif/test_generator_states.py.
 

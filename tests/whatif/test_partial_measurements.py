@@ -11,7 +11,7 @@ from tests.whatif.networks import create_network, estimate_network, get_final_fl
 pytestmark = pytest.mark.filterwarnings("ignore")
 
 
-def lose_dc_line(directory, sending_load_mw):
+def lose_dc_line(directory, sending_load_mw, omitted_sensors=()):
     """The line carries 80 MW instead of its scheduled 20, to a bus with a load of 120 MW."""
     model = create_network(3, (0, 1), (0, 2))
     pandapower.create_ext_grid(model, 0, 1.02)
@@ -19,7 +19,7 @@ def lose_dc_line(directory, sending_load_mw):
     pandapower.create_loads(model, [1, 2], [sending_load_mw, 120], [0, 5])
     truth = copy.deepcopy(model)
     truth.dcline["p_mw"] = 80
-    system, state = estimate_network(directory, model, solve_network(truth))
+    system, state = estimate_network(directory, model, solve_network(truth), omitted_sensors)
     return system, state, run_actions(system, state, [("lose_substation", "B1")])
 
 
@@ -31,6 +31,11 @@ def test_a_dc_line_has_the_power_that_one_terminal_shows(tmp_path):
 
 def test_a_dc_line_that_no_terminal_shows_is_listed_as_assumed(tmp_path):
     assert lose_dc_line(tmp_path, 30)[2].assumed_outputs
+
+
+def test_a_dc_line_whose_lone_terminal_has_an_unknown_injection_is_listed_as_assumed(tmp_path):
+    result = lose_dc_line(tmp_path, 0, ("p0from", "p0to", "q0from", "q0to", "v1"))[2]
+    assert result.assumed_outputs
 
 
 def test_an_overload_that_a_lower_bound_shows_is_not_new(tmp_path):

@@ -116,7 +116,7 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
         voltage_setpoint_pu=np.where(np.isnan(setpoint + magnitude[bus]), setpoint, magnitude[bus]),
         is_in_service=is_running,
     )
-    division = divide_injections(buses, generators, injection, np.nan_to_num(tolerance[:, 0]))
+    division = divide_injections(buses, generators, injection, tolerance[:, 0])
     start = guess_voltages(grid, is_closed[0] & is_closed[1], value[:, 0], value[:, 1])
     angle_deg = np.where(np.isnan(value[:, 1]), buses.angle_deg, value[:, 1])
     # Every source is a generator from here on, so that losing one de-energizes what it supplied.

@@ -25,7 +25,7 @@ def divide_injections(
 ) -> Division:
     """Keep each load at its schedule as far as the limits of the `generators` in service at its bus allow.
 
-    `tolerance_mw` is the uncertainty of each injection.
+    `tolerance_mw` is the uncertainty of each injection, or NaN if the injection is assumed.
     """
     bus, is_running = generators.bus_index, generators.is_in_service
 
@@ -36,8 +36,10 @@ def divide_injections(
         return np.asarray(amount[bus] * weight * is_running / np.maximum(sum_by_bus(weight), 1e-12)[bus])
 
     is_terminal = generators.dc_line_number > 0
-    is_shown = (sum_by_bus(is_running) == 1) & (buses.load_p_mw == 0) & np.isfinite(tolerance_mw)
-    scheduled_mw, is_assumed = _schedule_dc_lines(generators, injection_mva.real[bus], is_shown[bus] & is_running)
+    is_shown = (sum_by_bus(is_running) == 1) & (buses.load_p_mw == 0)
+    scheduled_mw, is_assumed = _schedule_dc_lines(
+        generators, injection_mva.real[bus], is_shown[bus] & is_running, np.isfinite(tolerance_mw)[bus]
+    )
     limits = np.clip([generators.min_p_mw, generators.max_p_mw], -EXTERNAL_GRID_CAPACITY_MW, EXTERNAL_GRID_CAPACITY_MW)
     low_mw = np.where(is_terminal, scheduled_mw, np.minimum(limits[0], scheduled_mw))
     high_mw = np.where(is_terminal, scheduled_mw, np.maximum(limits[1], scheduled_mw))
@@ -46,7 +48,7 @@ def divide_injections(
 
     # Generation that would be negative shows a load above its schedule, and says nothing about the generators.
     rest_mw = injection_mva.real + buses.load_p_mw
-    is_load_refuted = (rest_mw < np.minimum(bus_low_mw, 0) - tolerance_mw) & (has_load | ~buses.is_slack)
+    is_load_refuted = (rest_mw < np.minimum(bus_low_mw, 0) - np.nan_to_num(tolerance_mw)) & (has_load | ~buses.is_slack)
     is_load_refuted &= has_load | (sum_by_bus(is_terminal) == 0)
     limited_mw = np.clip(rest_mw, bus_low_mw, np.maximum(bus_high_mw, injection_mva.real))
     generation_mw = np.select([is_load_refuted, has_load], [bus_scheduled_mw, limited_mw], rest_mw)
@@ -85,14 +87,15 @@ def divide_injections(
 
 
 def _schedule_dc_lines(
-    generators: Generators, shown_mw: FloatArray, is_shown: BoolArray
+    generators: Generators, shown_mw: FloatArray, is_shown: BoolArray, is_injection_known: BoolArray
 ) -> tuple[FloatArray, BoolArray]:
-    """Return the schedules, with each DC line at the power that a terminal shows, and the other lines' terminals."""
+    """Return the schedules, with each DC line at the power that a terminal shows, and the assumed terminals."""
     p_mw, is_assumed = generators.p_mw.copy(), generators.dc_line_number > 0
     is_stopped = is_assumed & np.isin(generators.dc_line_number, generators.dc_line_number[~generators.is_in_service])
     p_mw[is_stopped], is_assumed[is_stopped] = np.where(is_shown, shown_mw, 0)[is_stopped], False
     for row in np.flatnonzero(is_assumed & is_shown):
         is_on_line = generators.dc_line_number == generators.dc_line_number[row]
         p_mw[is_on_line & ~is_shown] -= shown_mw[row] - generators.p_mw[row]
-        p_mw[row], is_assumed[is_on_line] = shown_mw[row], False
+        p_mw[row] = shown_mw[row]
+        is_assumed[is_on_line] &= ~is_injection_known[row]
     return p_mw, is_assumed
