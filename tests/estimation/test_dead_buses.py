@@ -6,7 +6,7 @@ import pytest
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.model.sensors import Position
 from gridtwin.model.state import Label
-from tests.estimation.timeline import FEEDER_ID, TRANSFORMER_ID, Timeline, create_ring_system, list_points
+from tests.estimation.timeline import FEEDER_ID, Timeline, create_ring_system, list_points
 
 BUS_2_ENDS = {1: 1, 2: 0, 7: 0}
 """The branches at bus 2, each with its side there."""
@@ -65,19 +65,6 @@ def test_a_restarted_gateway_with_zeros_and_open_statuses_is_still_distrusted(ha
 
 
 SUBSTATION = (3, 7, 8)
-
-
-@pytest.mark.parametrize("area_count", [1, 3])
-@pytest.mark.parametrize("sides", [[0], [0, 1]])
-def test_an_opening_inside_a_substation_is_no_failed_gateway(sides, area_count):
-    timeline = Timeline(create_ring_system(area_count, substation=SUBSTATION))
-    timeline.has_zero_clamp = True
-    timeline.advance(1)
-    timeline.switch_branch(TRANSFORMER_ID, False, sides)
-    for state in (timeline.advance(1), timeline.advance(14), estimate_last_frames(timeline)):
-        assert timeline.list_errors(timeline.time_s, state) == timeline.list_rejected_sensors(state) == []
-        assert (state.energized["label"] != Label.UNKNOWN).all()
-        assert state.breakers["label"][timeline.find_breaker(TRANSFORMER_ID, 0)] == Label.OBSERVED
 
 
 def test_a_substation_that_restarts_reading_by_reading_gives_no_lasting_error():

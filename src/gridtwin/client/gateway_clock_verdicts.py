@@ -160,8 +160,8 @@ class ClockStamp:
         """Return the stamp for the earlier moment of this epoch at which the clock showed `time_us`."""
         assert self.epoch is not None
         period = self.epoch.find_period(time_us)
-        monotonic_us = time_us - period.offset_us
-        return ClockStamp(period.offset_us, self.source, monotonic_us=monotonic_us, period=period, epoch=self.epoch)
+        offset_us = self.offset_us if period is self.period and self.offset_us is not None else period.offset_us
+        return ClockStamp(offset_us, self.source, monotonic_us=time_us - offset_us, period=period, epoch=self.epoch)
 
     def record_acknowledgement(self, base_time_us: int) -> None:
         if self.period is not None and self.offset_us is not None and self.compute_status() == ClockStatus.CORRECT:

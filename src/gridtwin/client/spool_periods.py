@@ -56,11 +56,9 @@ class PeriodFile:
         with self._mutex:
             entries = self._content.entries
             ids: dict[ClockPeriod | None, int] = {entry.period: period_id for period_id, entry in entries.items()}
-            entry_count = len(entries)
             for period in periods:  # A counter would repeat the IDs of a lost file.
                 entries[ids.setdefault(period, secrets.randbits(32) or 1)] = _Entry(period, segment_number)
-            if len(entries) > entry_count:
-                self._write_content()
+            self._write_content()
             return ids
 
     def save_samples(self, last_sample: ClockSample | None, min_segment_number: int) -> None:

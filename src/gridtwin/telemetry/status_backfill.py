@@ -125,7 +125,11 @@ def _find_newest_time(layout: TableLayout, scan: EntryScan, areas: Sequence[int]
         return False
 
     times_us = range(start_us, end_us, STATUS_LOOKBACK_US // 4)
-    return times_us[bisect.bisect_left(times_us, True, 1, key=is_after_readings) - 1]
+    # The search widens backwards from the end, because old entries may be in an unreachable archive.
+    high, step = len(times_us), 1
+    while (low := max(high - step, 0)) and is_after_readings(times_us[low]):
+        high, step = low, 2 * step
+    return times_us[bisect.bisect_left(times_us, True, low + 1, high, key=is_after_readings) - 1]
 
 
 def _read_statuses(layout: TableLayout, scan: EntryScan, reports: RecordArray, start_us: int, end_us: int) -> Readings:

@@ -134,25 +134,12 @@ class Hypotheses:
         has_failed |= (np.bincount(gateways, readings["is_discordant"]) > 0) & ~(is_static & has_repeats)
         if (suspects := np.flatnonzero(has_failed & (zero_counts > 0))).size:
             # The meters of a de-energized bus or an open branch may clamp to 0.
-            restarted = suspects[[not self._has_continued_readings(gateway) for gateway in suspects.tolist()]]
-            is_expected = find_expected_zeros(self.region, self.evidence, restarted)[:, None].repeat(2, axis=1)
+            is_expected = find_expected_zeros(self.region, self.evidence, suspects)[:, None].repeat(2, axis=1)
             is_odd = np.where(readings["is_zero"], ~is_expected[is_present], readings["is_repeated"] & ~is_static)
             has_failed[suspects] = np.bincount(gateways, is_odd)[suspects] > 0
         is_marked = (2 * np.bincount(gateways, readings["is_zero"] | readings["is_repeated"]) > counts) & (counts > 1)
         is_marked |= has_zero_voltage & (zero_counts > 1)
         return np.flatnonzero(has_failed).tolist(), np.flatnonzero(is_marked).tolist()
-
-    def _has_continued_readings(self, gateway: int) -> bool:
-        """Return whether `gateway` has measured a voltage or a power since its latest step to zero.
-
-        It has then not restarted, so its own statuses can explain its zeros. A step from zero may end a restart.
-        """
-        readings = self.evidence.readings[(self.gateways == gateway) & np.isfinite(self.evidence.readings["variance"])]
-        drop_ages_us = np.where(readings["step_size"] > 0, readings["step_age_us"], readings["first_age_us"])
-        drop_age_us = drop_ages_us[readings["is_zero"]].min(initial=parameters.STEP_MEMORY_US)
-        is_live = readings["value"] ** 2 > parameters.MIN_DROP_SIGMAS**2 * readings["variance"]
-        is_live &= ~readings["is_repeated"] & ~np.isclose(readings["step_size"], np.abs(readings["value"]), 0.2, 0)
-        return bool((is_live & (readings["age_us"] <= drop_age_us)).any())
 
     @cached_property
     def evident_failures(self) -> Explanation:
