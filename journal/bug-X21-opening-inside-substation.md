@@ -7,7 +7,10 @@ unknown, and no `loss_of_supply` alarm was raised.
 **Cause.** A zero voltage and 30% of zeros mark a restarted gateway. [F2](bug-F2-dead-busbar-fails-gateway.md) exempts the zeros that
 another gateway's statuses explain, and no other gateway sees a coupler or a transformer inside a substation.
 
-**Fix.** A gateway that has measured a voltage or a power since its latest step to zero has not restarted, so its own statuses count
+**Open.** The attempt below was undone, because it caused [X31](bug-X31-failed-input-card.md). The next one should also require a step
+in a supplying flow. Its test is in `tests/known_bugs/test_dead_busbars.py`.
+
+**Attempt.** A gateway that has measured a voltage or a power since its latest step to zero has not restarted, so its own statuses count
 (`explanations/hypotheses.py`). A repeated reading, or one that has just stepped from zero, is no such evidence.
 
 **Wrong guess.** The first version regarded a zero without a known step as old. A new estimator would then have trusted a gateway

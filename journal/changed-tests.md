@@ -53,3 +53,9 @@ Still lax, and not tried:
 - Exemptions look four branches far. `late_reading_error_ratio` has no target.
 - P3 excuses flushes after a retry signal. Extra answer buckets are accepted after a restore, because alarms keep adding them.
 - The P13 read-back timeout, the lighter scenarios, the instances' search budget, and the missing runs at full size.
+
+## Changes from 2dbfef2 to 072dbf8
+
+A second model-run review read these, without running them. The expected failures of `test_strict_checks.py` are no longer strict.
+`test_clock_correction.py` sets the clock further back, by the duration of the restart, with the same assertion. It did not confirm that
+passing tests keep the removed expected failures of E8, E12, H9 and J6. The other changes are as strict.
