@@ -109,9 +109,12 @@ class Generators:
     is_in_service: BoolArray
     dc_line_number: FloatArray = field(default_factory=create_undeclared_column)
     """Equal, from 1, for the two terminals of a DC line. NaN for other generators."""
+    voltage_exponent: FloatArray = field(default_factory=create_undeclared_column)
+    """1 for a constant current, 2 for a constant impedance, and NaN for a constant power."""
 
     def __post_init__(self) -> None:
         expand_undeclared_column(self, "dc_line_number", len(self))
+        expand_undeclared_column(self, "voltage_exponent", len(self))
 
     def __len__(self) -> int:
         return len(self.id)
@@ -171,6 +174,50 @@ class ShuntSteps:
         return len(self.step)
 
 
+@dataclass(frozen=True)
+class DependentLoads:
+    """The parts of `Buses.load_p_mw` and `load_q_mvar` at each bus where at least one depends on the voltage."""
+
+    bus_id: Int64Array
+    p_mw: FloatArray
+    """At 1 per unit of voltage."""
+    q_mvar: FloatArray
+    current_p_fraction: FloatArray
+    """The fraction of `p_mw` that is proportional to the voltage."""
+    current_q_fraction: FloatArray
+    impedance_p_fraction: FloatArray
+    """The fraction of `p_mw` that is proportional to the voltage's square."""
+    impedance_q_fraction: FloatArray
+
+    def __len__(self) -> int:
+        return len(self.bus_id)
+
+
+@dataclass(frozen=True)
+class Compensators:
+    """Sources of reactive power in service that are part of their bus's injection, and are not generators."""
+
+    bus_id: Int64Array
+    voltage_setpoint_pu: FloatArray
+    """The voltage behind the impedance, or NaN for a fixed susceptance, whose limits are equal."""
+    resistance_pu: FloatArray
+    reactance_pu: FloatArray
+    min_susceptance_pu: FloatArray
+    """The limits apply to a compensator without an impedance. A capacitor's susceptance is positive."""
+    max_susceptance_pu: FloatArray
+
+    def __len__(self) -> int:
+        return len(self.bus_id)
+
+
+def create_empty_dependent_loads() -> DependentLoads:
+    return DependentLoads(np.zeros(0, np.int64), *np.zeros((6, 0)))
+
+
+def create_empty_compensators() -> Compensators:
+    return Compensators(np.zeros(0, np.int64), *np.zeros((5, 0)))
+
+
 def create_empty_taps() -> Taps:
     return Taps(np.zeros(0, np.int32), np.zeros(0, np.int64), np.zeros(0, np.bool_), *np.zeros((8, 0)))
 
@@ -189,6 +236,8 @@ class Grid:
     substations: Substations
     taps: Taps = field(default_factory=create_empty_taps)
     shunt_steps: ShuntSteps = field(default_factory=create_empty_shunt_steps)
+    dependent_loads: DependentLoads = field(default_factory=create_empty_dependent_loads)
+    compensators: Compensators = field(default_factory=create_empty_compensators)
 
 
 def get_end_buses(grid: Grid) -> IndexArray:

@@ -86,6 +86,10 @@ def validate_grid(grid: Grid) -> None:
     ):
         require_rows(is_valid, "branch", branches.id, field, values, expected)
     _validate_positions(grid)
+    for element, table in (("load row", grid.dependent_loads), ("compensator row", grid.compensators)):
+        rows = np.arange(len(table))
+        _validate_table(element, table, rows, {})
+        require_rows(np.isin(table.bus_id, buses.id), element, rows, "bus_id", table.bus_id, "the ID of a bus")
 
 
 def _validate_positions(grid: Grid) -> None:
@@ -116,7 +120,7 @@ def _validate_positions(grid: Grid) -> None:
         )
 
 
-_OPTIONAL_FIELDS = {"rating_mva", "rating_voltage_pu", "voltage_setpoint_pu", "dc_line_number"}
+_OPTIONAL_FIELDS = {"rating_mva", "rating_voltage_pu", "voltage_setpoint_pu", "dc_line_number", "voltage_exponent"}
 _LIMIT_FIELDS = {"min_p_mw", "max_p_mw", "min_q_mvar", "max_q_mvar", "max_voltage_pu"}
 
 

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from gridtwin.model.catalog import get_element_keys, get_element_sides, get_keys
 from gridtwin.model.sensors import ELEMENT_TYPES, ElementType, SensorKind
 from gridtwin.model.system import System, get_gateway_areas
-from gridtwin.model.tables import find_rows, join_text
+from gridtwin.model.tables import find_rows, join_text, select_rows
 from gridtwin.model.validation import format_value, get_element_ids
 
 MAX_LISTED_COUNT = 10
@@ -53,6 +53,15 @@ def _describe_table(table: Any, key: NDArray[Any], name: NDArray[Any], **columns
     names = (field.name for field in fields(table) if not field.name.endswith("index"))
     own = {name: getattr(table, name) for name in names if not name.startswith("gateway_")}
     return _Table(key, name, own | columns, {})
+
+
+def _describe_bus_elements(table: Any) -> _Table:
+    """A row without an ID is identified by its `bus_id` and its number among the rows of that bus."""
+    table = select_rows(table, np.argsort(table.bus_id, kind="stable"))
+    names = join_text(
+        1 + np.arange(len(table)) - np.searchsorted(table.bus_id, table.bus_id), b" at bus ", table.bus_id
+    )
+    return _describe_table(table, names, names)
 
 
 def _describe_tables(system: System) -> dict[str, _Table]:
@@ -106,6 +115,8 @@ def _describe_tables(system: System) -> dict[str, _Table]:
         "shunt steps": _describe_table(
             steps, *[join_text(steps.shunt_id, b" at ", steps.step)] * 2, bus=buses.id[steps.bus_index]
         ),
+        "voltage-dependent loads": _describe_bus_elements(grid.dependent_loads),
+        "compensators": _describe_bus_elements(grid.compensators),
         "gateways": _Table(sensors.gateway_id, sensors.gateway_id, gateway_columns, {}),
         "sensors": replace(sensor_table, formatters=formatters),
     }

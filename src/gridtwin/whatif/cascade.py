@@ -71,6 +71,9 @@ class Outcome:
 def solve_base_case(case: Case, published_mva: ComplexArray) -> BaseCase:
     case.offset_mva = np.zeros_like(case.offset_mva)
     solution = solve_case(case)
+    if case.response is not None:
+        reference_pu, magnitude_pu = case.response.reference_pu, solution.magnitude_pu
+        np.copyto(reference_pu, np.where(magnitude_pu > 0, magnitude_pu, 1), where=np.isnan(reference_pu))
     generators, q_mvar = case.generators, np.nan_to_num(solution.generator_q_mvar)
     # The version shows that the generators can produce what they produce now.
     case.generators = replace(

@@ -21,6 +21,14 @@ from gridtwin.protocol.what_if import Mode
 from gridtwin.whatif.network import Network
 from gridtwin.whatif.starts import guess_voltages
 from gridtwin.whatif.units import EXTERNAL_GRID_CAPACITY_MW, divide_injections
+from gridtwin.whatif.voltage_response import (
+    LoadComposition,
+    PassiveCompensators,
+    VoltageResponse,
+    create_regulators,
+    has_voltage_response,
+    scale_schedules,
+)
 
 
 @dataclass
@@ -32,6 +40,7 @@ class Case:
     """Shape (2, branch_count): the from and to ends."""
     load_mva: ComplexArray
     generators: Generators
+    """Those of the model, followed by external grids and regulating compensators, whose ID is -1."""
     voltage_pu: ComplexArray
     """The start of the next power flow."""
     network: Network
@@ -47,6 +56,13 @@ class Case:
     """Shape (2, branch_count): what the base case adds to a solved flow while the branch carries power."""
     loss_mw: FloatArray
     """For each bus, in DC mode: its share of the version's losses, which a DC power flow lacks."""
+    response: VoltageResponse | None = None
+    """None if every injection of the model has constant power."""
+
+    def scale_loads(self, rows: NDArray[np.integer | np.bool_], factor: FloatArray | float) -> None:
+        self.load_mva[rows] *= factor
+        if self.response is not None:
+            self.response.load_parts_mva[:, rows] *= factor
 
     def copy(self) -> "Case":
         shared = {id(self.grid): self.grid, id(self.network): self.network.copy(), id(self.offset_mva): self.offset_mva}
@@ -94,9 +110,14 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
     bus = generators.bus_index
     is_running = generators.is_in_service & ~is_dead[bus]
     is_running[np.flatnonzero(is_idle)] = False
-    scheduled_load = buses.load_p_mw + 1j * buses.load_q_mvar
-    scheduled = sum_by_index(bus, (generators.p_mw + 1j * generators.q_mvar) * is_running, bus_count) - scheduled_load
     value = state.buses["value"]
+    magnitude = np.where(value[:, 0] > 0, value[:, 0], np.nan)
+    live_magnitude = np.where(is_dead, np.nan, magnitude)
+    generators = scale_schedules(generators, live_magnitude)
+    loads, compensators = LoadComposition(grid, live_magnitude), PassiveCompensators(grid)
+    compensator_mva = compensators.compute_withdrawals(live_magnitude)
+    scheduled_load = loads.scheduled_mva + compensator_mva
+    scheduled = sum_by_index(bus, (generators.p_mw + 1j * generators.q_mvar) * is_running, bus_count) - scheduled_load
     published = np.where(is_dead[:, None], np.nan, value[:, 2:4])
     _absorb_unknown_shunts(grid, state, published[:, 1])
     # The estimator may find an injection that the model lacks; one within its noise is zero.
@@ -107,16 +128,33 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
     parts = np.where(is_unknown, np.column_stack([scheduled.real, scheduled.imag]), published)
     injection = _balance_unknown_regions(grid, state, is_closed, parts, is_unknown & ~is_dead[:, None])
 
+    # Compensators explain a deviation from the scheduled Q as far as their limits and the voltage's error allow.
+    regulators, deviation_mvar = create_regulators(grid, magnitude, is_dead), (injection - scheduled).imag
+    limits = sum_by_index(regulators.bus_index, regulators.min_q_mvar + 1j * regulators.max_q_mvar, bus_count)
+    regulated_mvar = np.clip(deviation_mvar, limits.real, limits.imag) * ~is_dead
+    error_mvar = compensators.compute_errors(live_magnitude, OUTPUT_SIGMAS * state.buses["sigma"][:, 0])
+    passive_mvar = np.clip(deviation_mvar - regulated_mvar, -error_mvar, error_mvar)
+
     is_external = (generators.max_p_mw >= UNLIMITED_MW) & buses.is_slack[bus]
-    magnitude = np.where(value[:, 0] > 0, value[:, 0], np.nan)
-    setpoint = generators.voltage_setpoint_pu
-    generators = replace(
+    min_p_mw = np.where(is_external, -EXTERNAL_GRID_CAPACITY_MW, generators.min_p_mw)
+    generators = replace(generators, min_p_mw=min_p_mw, is_in_service=is_running)
+    division = divide_injections(
+        replace(buses, load_p_mw=loads.scheduled_mva.real, load_q_mvar=loads.scheduled_mva.imag),
         generators,
-        min_p_mw=np.where(is_external, -EXTERNAL_GRID_CAPACITY_MW, generators.min_p_mw),
-        voltage_setpoint_pu=np.where(np.isnan(setpoint + magnitude[bus]), setpoint, magnitude[bus]),
-        is_in_service=is_running,
+        injection + compensator_mva - 1j * (regulated_mvar + passive_mvar),
+        tolerance[:, 0],
     )
-    division = divide_injections(buses, generators, injection, tolerance[:, 0])
+    sources = concatenate_tables([division.generators, regulators])
+    setpoint, published_pu = sources.voltage_setpoint_pu, magnitude[sources.bus_index]
+    sources = replace(sources, voltage_setpoint_pu=np.where(np.isnan(setpoint + published_pu), setpoint, published_pu))
+    is_external = np.pad(is_external, (0, len(regulators)))
+    response = VoltageResponse(
+        np.full(bus_count, np.nan),
+        loads.split_loads(division.load_mva),
+        compensators,
+        compensator_mva,
+        correction_mva=-1j * passive_mvar * (live_magnitude > 0),
+    )
     start = guess_voltages(grid, is_closed[0] & is_closed[1], value[:, 0], value[:, 1])
     angle_deg = np.where(np.isnan(value[:, 1]), buses.angle_deg, value[:, 1])
     # Every source is a generator from here on, so that losing one de-energizes what it supplied.
@@ -126,15 +164,16 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
         grid,
         is_closed,
         division.load_mva,
-        division.generators,
+        sources,
         start,
         network,
-        reactive_limit=np.zeros(len(generators), np.int8),
-        release_count=np.zeros(len(generators), np.int8),
-        can_supply_island=_find_suppliers(generators, buses.is_slack, network),
-        held_angle_rad=np.where(is_external & ~np.isnan(setpoint), np.deg2rad(angle_deg[bus]), np.nan),
+        reactive_limit=np.zeros(len(sources), np.int8),
+        release_count=np.zeros(len(sources), np.int8),
+        can_supply_island=np.pad(_find_suppliers(generators, buses.is_slack, network), (0, len(regulators))),
+        held_angle_rad=np.where(is_external & ~np.isnan(setpoint), np.deg2rad(angle_deg[sources.bus_index]), np.nan),
         offset_mva=np.zeros(is_closed.shape, np.complex128),
         loss_mw=np.zeros(bus_count),
+        response=response if has_voltage_response(grid) else None,
     )
     return case, Assumptions(
         is_assumed,
@@ -142,7 +181,7 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
         is_isolating,
         is_unknown[:, 0] | is_unknown[:, 1],
         injection,
-        division.output_range_mw,
+        np.pad(division.output_range_mw, ((0, 0), (0, len(regulators)))),
         is_idle,
         setpoint,
         settings[settings["label"] == Label.UNKNOWN],

@@ -3,7 +3,7 @@
 import math
 from collections import defaultdict
 from dataclasses import dataclass, field, replace
-from functools import cached_property
+from functools import cached_property, partial
 
 import numpy as np
 
@@ -59,6 +59,7 @@ class Solution:
     """Shape (2, branch_count)."""
     island_index: IndexArray
     generator_q_mvar: FloatArray
+    """Like the limits, it is converted to `VoltageResponse.reference_pu` for a unit with a `voltage_exponent`."""
 
     @cached_property
     def is_energized(self) -> BoolArray:
@@ -118,7 +119,14 @@ def _compute_withdrawals(case: Case) -> ComplexArray:
     network = case.network
     rows = np.flatnonzero(~network.is_conducting)
     offset_mva = sum_by_index(network.ends[:, rows].ravel(), case.offset_mva[:, rows].ravel(), len(case.load_mva))
-    return np.asarray(case.load_mva + case.loss_mw - offset_mva)
+    return np.asarray(_sum_loads(case) + case.loss_mw - offset_mva)
+
+
+def _sum_loads(case: Case) -> ComplexArray:
+    """Return what the loads and the passive compensators draw at the version's voltages."""
+    if case.response is None:
+        return case.load_mva
+    return case.load_mva + case.response.compensator_mva + case.response.correction_mva
 
 
 def _solve_with_cold_start(case: Case) -> _Voltages:
@@ -130,8 +138,8 @@ def _solve_with_cold_start(case: Case) -> _Voltages:
         replace(case.grid, generators=case.generators),
         is_from_closed=case.is_closed[0],
         is_to_closed=case.is_closed[1],
-        load_p_mw=case.load_mva.real,
-        load_q_mvar=case.load_mva.imag,
+        load_p_mw=_sum_loads(case).real,
+        load_q_mvar=_sum_loads(case).imag,
         initial_voltage=case.voltage_pu,
     ).voltage_pu
     np.copyto(case.voltage_pu, start, where=voltages.nodes.is_diverged[case.network.bus_island] & (np.abs(start) > 0))
@@ -153,18 +161,23 @@ def _solve_ac(case: Case) -> _Voltages:
         bus_node, node_bus, island, has_source, _compute_withdrawals(case), case.voltage_pu, base_mva
     )
     generator_node = bus_node.take(generators.bus_index)
-    np.add.at(power, generator_node, (generators.p_mw * generators.is_in_service + 1j * q_mvar) * (1 / base_mva))
+    output_mva, response = generators.p_mw * generators.is_in_service + 1j * q_mvar, case.response
+    np.add.at(power, generator_node, output_mva * (1 / base_mva))
 
     rows = np.flatnonzero(is_regulating)
     node, regulator_island = generator_node.take(rows), generator_island.take(rows)
-    capacity_mw = np.clip(_get_balancing_capacities(case).take(rows), 1e-3, 1e5)
-    island_capacity_mw = np.bincount(regulator_island, capacity_mw, network.island_count)
-    generator_share = capacity_mw / island_capacity_mw.take(regulator_island)
-    share = np.bincount(node, generator_share, len(node_bus)).astype(np.float64, copy=False)
-    references = node.take(find_group_maxima(regulator_island, capacity_mw))
+    capacity_mw = np.clip(_get_balancing_capacities(case), 1e-3, 1e5)
+    # Where only condensers and compensators regulate, the units at a reactive limit balance P.
+    has_supplier = np.bincount(generator_island, is_regulating & case.can_supply_island, network.island_count) > 0
+    balancing = np.flatnonzero(is_regulating | (is_source & ~has_supplier.take(generator_island)))
+    balancing_node, balancing_island = generator_node.take(balancing), generator_island.take(balancing)
+    island_capacity_mw = np.bincount(balancing_island, capacity_mw.take(balancing), network.island_count)
+    generator_share = capacity_mw.take(balancing) / island_capacity_mw.take(balancing_island)
+    share = np.bincount(balancing_node, generator_share, len(node_bus)).astype(np.float64, copy=False)
+    references = node.take(find_group_maxima(regulator_island, capacity_mw.take(rows)))
     node_start[node] *= generators.voltage_setpoint_pu.take(rows) / np.abs(node_start.take(node))
     flags[node] |= newton.REGULATED
-    regulated_nodes = np.flatnonzero(flags > newton.ENERGIZED).astype(np.int32)
+    regulated_nodes = np.flatnonzero(share).astype(np.int32)
     held = _find_held_generators(case)
     held_nodes, is_held = generator_node[held], np.bincount(generator_island[held], minlength=network.island_count) > 0
     node_start[held_nodes] = np.abs(node_start[held_nodes]) * np.exp(1j * case.held_angle_rad[held])
@@ -172,7 +185,8 @@ def _solve_ac(case: Case) -> _Voltages:
     flags[references] |= newton.REFERENCE
     flags[held_nodes] |= newton.HELD
     problem = newton.Problem(power, share * ~is_held.take(node_island), node_island, flags, regulated_nodes)
-    result = network.solve_nodes(problem, references, node_start)
+    compute_changes = None if response is None else partial(response.compute_changes, generators, output_mva)
+    result = network.solve_nodes(problem, references, node_start, compute_changes)
 
     # A node's generators share its P in proportion to capacity, and are at equal fractions of their reactive ranges.
     balancing_mva = -base_mva * result.mismatch_pu.take(node) * ~result.is_diverged.take(regulator_island)
@@ -181,7 +195,10 @@ def _solve_ac(case: Case) -> _Voltages:
     midpoint_mvar = (min_mvar + max_mvar) / 2 * ~result.is_diverged.take(regulator_island)
     deviation_mvar = balancing_mva.imag - np.bincount(node, midpoint_mvar).take(node)
     q_mvar[rows] = midpoint_mvar + deviation_mvar * range_mvar / np.bincount(node, range_mvar).take(node)
-    generators.p_mw[rows] += balancing_mva.real * generator_share / share.take(node)
+    if response is not None:
+        q_mvar[rows] /= response.compute_generator_scales(generators, np.abs(result.voltage_pu).take(bus_node))[rows]
+    balancing_mw = -base_mva * result.mismatch_pu.real[balancing_node] * ~result.is_diverged.take(balancing_island)
+    generators.p_mw[balancing] += balancing_mw * generator_share / share.take(balancing_node)
     is_solved = has_source & ~result.is_diverged
     newton.scatter_voltages(bus_node, island, is_solved, result.voltage_pu, case.voltage_pu)
     return _Voltages(result, is_solved, q_mvar)
@@ -193,6 +210,8 @@ def _complete_solution(case: Case, voltages: _Voltages) -> Solution:
     generators, injection_mva = case.generators, -_compute_withdrawals(case)
     generation_mva = generators.p_mw * generators.is_in_service + 1j * voltages.generator_q_mvar
     np.add.at(injection_mva, generators.bus_index, generation_mva)
+    if case.response is not None:
+        injection_mva -= case.response.compute_changes(generators, generation_mva, np.abs(voltage))
     injection_mva[(~voltages.is_solved).take(network.bus_island)] = 0
     flow_mva = network.compute_flows(nodes.voltage_pu, voltage, injection_mva)
     if nodes.is_diverged.any():
@@ -250,11 +269,10 @@ def find_equilibrium(
 def shed_load(case: Case, is_shed: BoolArray, fraction: FloatArray | float) -> float:
     """Remove `fraction`, a number or one for each island, of the selected buses' load. Return its total in MW."""
     rows = np.flatnonzero(is_shed & (case.load_mva.real > 0))
-    shed_mva = case.load_mva[rows] * (
-        fraction if isinstance(fraction, float) else fraction[case.network.bus_island[rows]]
-    )
-    case.load_mva[rows] -= shed_mva
-    return float(shed_mva.real.sum())
+    bus_fraction = fraction if isinstance(fraction, float) else fraction[case.network.bus_island[rows]]
+    shed_mw = float((case.load_mva.real[rows] * bus_fraction).sum())
+    case.scale_loads(rows, 1 - bus_fraction)
+    return shed_mw
 
 
 def _find_sources(case: Case) -> BoolArray:
@@ -317,7 +335,11 @@ def _rebalance_islands(case: Case, previous: Solution, relief: Relief) -> None:
         return _rebalance_islands(case, previous, relief)
     demand_mw = np.zeros(island_count)
     shunt_mw = case.grid.buses.shunt_conductance_pu * case.grid.base_mva
-    _add_demand(island, _compute_withdrawals(case), shunt_mw, previous.magnitude_pu, demand_mw)
+    withdrawal_mva = _compute_withdrawals(case)
+    if case.response is not None and network.mode == "ac":
+        output_mva = (generators.p_mw * generators.is_in_service).astype(np.complex128)
+        withdrawal_mva += case.response.compute_changes(generators, output_mva, previous.magnitude_pu)
+    _add_demand(island, withdrawal_mva, shunt_mw, previous.magnitude_pu, demand_mw)
     _add_losses(island, network.ends[0], network.is_conducting, previous.flow_mva, demand_mw)
     is_running = generators.is_in_service & has_source.take(generator_island)
     lowest_mw = np.bincount(generator_island, generators.min_p_mw * is_running, island_count)
@@ -354,7 +376,8 @@ def _rebalance_islands(case: Case, previous: Solution, relief: Relief) -> None:
         relief.shed_mw["generation_deficit"] += shed_load(case, (deficit_mw > 1e-3).take(island), fraction)
     if (deficit_mw < -1e-3).any():
         curtailed = np.clip(-deficit_mw / np.maximum(production_mw, 1e-9), 0, 1) * (deficit_mw < -1e-3)
-        case.load_mva *= 1 - curtailed[island] * (case.load_mva.real < 0)
+        is_producing = case.load_mva.real < 0
+        case.scale_loads(is_producing, 1 - curtailed[island[is_producing]])
         relief.curtailed_mw += float((curtailed * production_mw).sum())
     return None
 
@@ -432,7 +455,7 @@ def _relieve_collapse(
     is_producing = is_exporting & (case.load_mva.real < 0)
     production_mw = generators.p_mw[rows].sum() - case.load_mva.real[is_producing].sum()
     relief.curtailed_mw += float(COLLAPSE_RELIEF_FRACTION * production_mw)
-    case.load_mva[is_producing] *= 1 - COLLAPSE_RELIEF_FRACTION
+    case.scale_loads(is_producing, 1 - COLLAPSE_RELIEF_FRACTION)
     generators.max_p_mw[rows] = generators.p_mw[rows] = generators.p_mw[rows] * (1 - COLLAPSE_RELIEF_FRACTION)
     generators.min_p_mw[rows] = np.minimum(generators.min_p_mw[rows], generators.p_mw[rows])
 

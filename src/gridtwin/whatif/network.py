@@ -5,6 +5,7 @@ journal/what-if.md compares it with calling the power flow library for every cas
 """
 
 import copy
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import lru_cache
 
@@ -35,6 +36,8 @@ MAX_STEP = 1.5
 """In radians or per unit. A larger step means that the island has no solution near its start."""
 SMALL_STEP = 0.02
 """So does a step above both this and the step before it. After a smaller step the Jacobian is kept."""
+DIFFERENCE_STEP = 1e-6
+"""The relative change in magnitude over which a withdrawal is differentiated."""
 
 
 @dataclass(frozen=True)
@@ -144,10 +147,19 @@ class Network:
         self._points = np.full((len(self._admittance), 2), np.nan, np.complex128)
         self._flags = np.full(node_count, 255, np.uint8)
         self._references, self._response = np.zeros(0, np.int32), np.zeros((node_count, 2))
-        self._response_gain = 0.0
+        self._response_gain, self._load_slope = 0.0, np.zeros(node_count, np.complex128)
 
-    def solve_nodes(self, problem: newton.Problem, references: IndexArray, start: ComplexArray) -> NodeSolution:
-        """Solve all islands at once. `references` has one node of each energized island without HELD nodes."""
+    def solve_nodes(
+        self,
+        problem: newton.Problem,
+        references: IndexArray,
+        start: ComplexArray,
+        compute_withdrawals: Callable[[FloatArray], ComplexArray] | None,
+    ) -> NodeSolution:
+        """Solve all islands at once. `references` has one node of each energized island without HELD nodes.
+
+        `compute_withdrawals` maps the buses' voltage magnitudes to what they draw beyond `problem.power`, in MVA.
+        """
         graph, pattern, island_count = self.structure.graph, self.structure.pattern, self.island_count
         voltage, mismatch, step = start.copy(), np.empty_like(start), np.empty((len(start), 2))
         slack, residual = np.zeros((2, island_count))
@@ -158,6 +170,8 @@ class Network:
             newton.compute_mismatch(
                 graph.ends, self._mutual_admittance, self._self_admittance, problem.power, voltage, mismatch
             )
+            if compute_withdrawals is not None:
+                mismatch -= self._linearize_withdrawals(compute_withdrawals, voltage)
             newton.select_residual(problem, mismatch, slack, step, residual)
             is_moving = (residual > self._tolerance_pu) & ~is_diverged
             if not is_moving.any():
@@ -187,6 +201,21 @@ class Network:
             # The next attempt must not fail because of an outdated response.
             self._references = np.zeros(0, np.int32)
         return NodeSolution(voltage, mismatch, is_diverged, divergence)
+
+    def _linearize_withdrawals(
+        self, compute_withdrawals: Callable[[FloatArray], ComplexArray], voltage: ComplexArray
+    ) -> ComplexArray:
+        """Return each node's withdrawal in per unit, and keep its derivative for the next renewal of the Jacobian."""
+        bus_node = self.structure.bus_node
+        magnitude_pu = np.abs(voltage).take(bus_node)
+        power, raised_power = (
+            sum_by_index(bus_node, compute_withdrawals(magnitude_pu * scale), len(voltage)) / self._grid.base_mva
+            for scale in (1, 1 + DIFFERENCE_STEP)
+        )
+        slope = (raised_power - power) / DIFFERENCE_STEP
+        self._factor.error[:] += np.abs(slope - self._load_slope)
+        self._load_slope = slope
+        return power
 
     def solve_linear_flows(
         self, injection_mw: FloatArray, is_energized: BoolArray, held_buses: IndexArray, held_angle_rad: FloatArray
@@ -233,7 +262,15 @@ class Network:
         newton.renew_branches(graph, voltage, tolerance, self._points, self._factor.error)
         pivot_tolerance_pu = PIVOT_TOLERANCE_PU * tolerance / RENEWAL_TOLERANCE * (self.mode == "ac")
         newton.renew_columns(
-            graph, pattern, self._admittance, self._points, voltage, flags, pivot_tolerance_pu, self._factor
+            graph,
+            pattern,
+            self._admittance,
+            self._points,
+            voltage,
+            self._load_slope,
+            flags,
+            pivot_tolerance_pu,
+            self._factor,
         )
 
     def compute_flows(

@@ -159,13 +159,15 @@ def renew_columns(
     admittance: ComplexArray,
     points: ComplexArray,
     voltage: ComplexArray,
+    load_slope: ComplexArray,
     flags: ByteArray,
     tolerance_pu: float,
     factor: Factor,
 ) -> None:
     """Assemble and factorize each column whose error exceeds `tolerance_pu`, or that fraction of a small pivot.
 
-    A change fades along the elimination tree, so most renewals end before its dense top.
+    A change fades along the elimination tree, so most renewals end before its dense top. `load_slope` is the
+    derivative of each node's withdrawal by its relative change in magnitude.
     """
     diagonal, lower, upper, error = factor
     position, old_updates = np.empty(len(voltage), np.uint32), np.empty((len(voltage), 4))
@@ -178,7 +180,7 @@ def renew_columns(
         clear_column(pattern, factor, node, position, old_updates)
         by_angle = complex(_GROUNDING_PU if flags[node] != ENERGIZED and flags[node] != ENERGIZED | REGULATED else 0)
         by_angle += HOLDING_PU if flags[node] & HELD else 0.0
-        by_magnitude = 2 * graph.shunt[node] * (voltage[node].real ** 2 + voltage[node].imag ** 2)
+        by_magnitude = 2 * graph.shunt[node] * (voltage[node].real ** 2 + voltage[node].imag ** 2) + load_slope[node]
         by_magnitude += 1j * _REGULATION_PU if flags[node] != ENERGIZED else 0j
         for incident in range(graph.incident_start[node], graph.incident_start[node + 1]):
             branch, side = graph.incident_ends[incident] >> 1, graph.incident_ends[incident] & 1

@@ -25,6 +25,7 @@ from gridtwin.whatif.case import Assumptions, Case, build_case, get_published_fl
 from gridtwin.whatif.equilibrium import REACTIVE_TOLERANCE_MVAR, Solution, expand_neighbourhood, get_branch_ends
 from gridtwin.whatif.setpoints import restore_limited_setpoints
 from gridtwin.whatif.variants import is_outcome_different, plan_variants, run_variant
+from gridtwin.whatif.voltage_response import has_voltage_response
 
 MAX_FLOW_CHANGE_COUNT = 1000
 MIN_FLOW_CHANGE_MW = 0.05
@@ -70,10 +71,10 @@ def run_study(
     is_target = _find_targets(case, outage)
     if (obstacle := _find_obstacle(state, base, is_target)) is not None:
         return msgspec.structs.replace(result, cannot_answer=obstacle)
-    if len(ids := case.generators.id[restore_limited_setpoints(base, state, assumed.model_setpoint_pu)]):
+    for description in _describe_units(case, restore_limited_setpoints(base, state, assumed.model_setpoint_pu)):
         result.assumptions.append(
-            f"{len(ids)} generators, such as {ids[:MAX_NAMED_GENERATOR_COUNT].tolist()}, are at a reactive limit, so "
-            "the version does not show their voltage setpoints. These are the model's."
+            f"{description} are at a reactive limit, so the version does not show their voltage setpoints. These are "
+            "the model's."
         )
     first = None
     for outcome in run_cascade(base, outage):
@@ -111,6 +112,19 @@ def run_study(
         if len(losses_mw) <= len(variants):
             result.warnings.append("A variant has no base power flow, so the loss may lie well outside the range.")
     return result
+
+
+def _describe_units(case: Case, is_selected: BoolArray) -> list[str]:
+    """Return a sentence's subject for the selected generators, and one for the selected compensators, if any."""
+    generators = case.generators
+    is_compensator = (generators.id < 0) & (generators.voltage_exponent > 0)
+    groups = {
+        "generators, such as": generators.id[is_selected & ~is_compensator],
+        "compensators, such as those at buses": case.grid.buses.id[generators.bus_index[is_selected & is_compensator]],
+    }
+    return [
+        f"{len(ids)} {text} {ids[:MAX_NAMED_GENERATOR_COUNT].tolist()}," for text, ids in groups.items() if len(ids)
+    ]
 
 
 def _find_unconfirmed_open_ends(system: System, case: Case, outage: Outage) -> BoolArray:
@@ -323,10 +337,10 @@ def _warn_of_sources(result: wire.WhatIfResult, base: BaseCase, first: Outcome, 
     q_mvar = outcome.solution.generator_q_mvar
     excess_mvar = np.abs(q_mvar - np.clip(q_mvar, generators.min_q_mvar, generators.max_q_mvar))
     is_running = (q_mvar != 0) & outcome.solution.is_energized[generators.bus_index]
-    if result.mode == "ac" and len(ids := generators.id[is_running & (excess_mvar > REACTIVE_TOLERANCE_MVAR)]):
+    is_beyond_limit = is_running & (excess_mvar > REACTIVE_TOLERANCE_MVAR) & (result.mode == "ac")
+    for description in _describe_units(base.case, is_beyond_limit):
         result.warnings.append(
-            f"{len(ids)} generators, such as {ids[:MAX_NAMED_GENERATOR_COUNT].tolist()}, end beyond their reactive "
-            "limits, so they could not hold the simulated voltages."
+            f"{description} end beyond their reactive limits, so they could not hold the simulated voltages."
         )
 
 
@@ -353,7 +367,13 @@ def _describe_assumptions(
     result.assumptions.append(
         "Other taps, shunts and generator statuses are the version's, or else the model's. Generators have the "
         "model's limits; one without a capacity has no reserve above its schedule. The load at a generator's bus is "
-        "the model's, as far as those limits allow. Loads, SVCs, converters and extended wards have constant power."
+        "the model's, as far as those limits allow. "
+        + (
+            "Loads, SVCs, converters and extended wards follow the voltage as in the model. The reactive load beside "
+            "an SVC is the model's, as far as the SVC's limits allow. Converters keep their active power."
+            if has_voltage_response(system.grid)
+            else "Loads, SVCs, converters and extended wards have constant power."
+        )
     )
 
 

@@ -83,7 +83,7 @@ def run_variant(
     plan: VariantPlan, state: State, base: BaseCase, outage: Outage, report_step: Callable[[], None]
 ) -> Variant:
     case = base.case.copy()
-    case.load_mva[plan.is_scaled] *= plan.load_scale
+    case.scale_loads(plan.is_scaled, plan.load_scale)
     case.generators.p_mw[:] += plan.output_change_mw
     case.load_mva += np.bincount(case.generators.bus_index, plan.output_change_mw, len(case.load_mva))
     # The fixed seed makes the result repeatable, and gives the two variants opposite errors.

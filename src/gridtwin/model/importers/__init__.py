@@ -107,5 +107,6 @@ def _normalize_base(grid: Grid) -> Grid:
             table, **impedances, **{name: getattr(table, name) / scale for name in names if is_admittance[name]}
         )
 
-    tables = {name: convert_table(getattr(grid, name)) for name in ("buses", "branches", "taps", "shunt_steps")}
+    table_names = ("buses", "branches", "taps", "shunt_steps", "compensators")
+    tables = {name: convert_table(getattr(grid, name)) for name in table_names}
     return replace(grid, base_mva=base_mva, **tables)

@@ -13,16 +13,20 @@ from gridtwin.model.grid import (
     Branches,
     BranchKind,
     Buses,
+    Compensators,
+    DependentLoads,
     Generators,
     Grid,
     ShuntSteps,
     Taps,
+    create_empty_compensators,
+    create_empty_dependent_loads,
     create_empty_shunt_steps,
     create_empty_taps,
 )
 from gridtwin.model.layout import derive_substations
 from gridtwin.model.settings import MAX_POSITION_COUNT, TAP_PARAMETERS, expand_positions
-from gridtwin.model.tables import concatenate_tables, encode_names, find_rows
+from gridtwin.model.tables import concatenate_tables, encode_names, find_rows, select_rows
 
 _Column = NDArray[Any] | complex
 """One value for each row, or one for all."""
@@ -51,6 +55,7 @@ class GridBuilder:
         self._branches: list[Branches] = []
         self._generators: list[Generators] = []
         self._taps = [create_empty_taps()]
+        self._loads, self._compensators = [create_empty_dependent_loads()], [create_empty_compensators()]
         self.shunt_steps: ShuntSteps = create_empty_shunt_steps()
 
     def add_branches(
@@ -138,7 +143,23 @@ class GridBuilder:
         np.add.at(self.buses.shunt_conductance_pu, bus[is_in_service], admittance.real[is_in_service])
         np.add.at(self.buses.shunt_susceptance_pu, bus[is_in_service], admittance.imag[is_in_service])
 
-    def add_loads(self, bus: IndexArray, is_in_service: BoolArray, power_mva: NDArray[Any]) -> None:
+    def add_compensators(
+        self,
+        bus: IndexArray,
+        setpoint_pu: FloatArray,
+        impedance: _Column = 0,
+        susceptance_limits: tuple[_Column, _Column] = (-UNLIMITED_MW, UNLIMITED_MW),
+    ) -> None:
+        values = (setpoint_pu, np.real(impedance), np.imag(impedance), *susceptance_limits)
+        columns = (np.full(len(bus), value, np.float64) for value in values)
+        self._compensators.append(Compensators(self.buses.id[bus], *columns))
+
+    def add_loads(
+        self, bus: IndexArray, is_in_service: BoolArray, power_mva: NDArray[Any], fractions: _Column = 0
+    ) -> None:
+        """`fractions` has a row for each fraction of `DependentLoads`."""
+        columns = np.vstack([power_mva.real, power_mva.imag, np.full((4, len(bus)), fractions, np.float64)])
+        self._loads.append(select_rows(DependentLoads(self.buses.id[bus], *columns), is_in_service))
         np.add.at(self.buses.load_p_mw, bus[is_in_service], power_mva.real[is_in_service])
         np.add.at(self.buses.load_q_mvar, bus[is_in_service], power_mva.imag[is_in_service])
         self.buses.is_zero_injection[bus[is_in_service]] = False
@@ -153,6 +174,7 @@ class GridBuilder:
         q_limits_mvar: tuple[_Column, _Column] = (-UNLIMITED_MW, UNLIMITED_MW),
         min_p_mw: _Column = np.nan,
         dc_line_number: _Column = np.nan,
+        voltage_exponent: _Column = np.nan,
     ) -> None:
         """Add generators. The capacity of one without `max_p_mw` is its output."""
         count, p_mw = len(bus), power_mva.real.astype(np.float64)
@@ -169,6 +191,7 @@ class GridBuilder:
                 voltage_setpoint_pu=np.full(count, setpoint_pu, np.float64),
                 is_in_service=is_in_service,
                 dc_line_number=np.full(count, dc_line_number, np.float64),
+                voltage_exponent=np.full(count, voltage_exponent, np.float64),
             )
         )
         self.buses.is_zero_injection[bus[is_in_service]] = False
@@ -186,7 +209,11 @@ class GridBuilder:
         substation_index, substations = derive_substations(self.buses.name, branches, bus_position_km)
         buses = replace(self.buses, substation_index=substation_index)
         generators, taps = concatenate_tables(self._generators), concatenate_tables(self._taps)
-        return Grid(1.0, buses, branches, generators, substations, taps, self.shunt_steps)
+        loads, compensators = concatenate_tables(self._loads), concatenate_tables(self._compensators)
+        is_dependent = (loads.current_p_fraction != 0) | (loads.current_q_fraction != 0)
+        is_dependent |= (loads.impedance_p_fraction != 0) | (loads.impedance_q_fraction != 0)
+        loads = select_rows(loads, np.isin(loads.bus_id, loads.bus_id[is_dependent]))
+        return Grid(1.0, buses, branches, generators, substations, taps, self.shunt_steps, loads, compensators)
 
 
 def list_positions(first: FloatArray, last: FloatArray, initial: FloatArray) -> tuple[IndexArray, Int64Array]:

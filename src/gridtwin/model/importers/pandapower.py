@@ -17,6 +17,7 @@ from gridtwin.model.importers.measurements import MeasurementBuilder, Model, des
 from gridtwin.model.importers.pandapower_characteristics import find_characteristic_rows, merge_characteristics
 from gridtwin.model.importers.pandapower_network import SIDES, SWITCH_TYPES, WINDINGS, Network, unwrap_value
 from gridtwin.model.importers.pandapower_transformers import Terminals, add_transformers
+from gridtwin.model.importers.pandapower_voltage_response import VSC_TABLES, add_compensators, get_load_fractions
 from gridtwin.model.importers.records import Records, create_records
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.tables import find_rows, join_text, select_rows
@@ -24,7 +25,7 @@ from gridtwin.model.tables import find_rows, join_text, select_rows
 _DEFAULT_TEMPERATURE_COEFFICIENT = 4e-3
 """Per kelvin above 20 degrees Celsius, for a line table without the column alpha."""
 _LOAD_TABLES = ("load", "storage", "motor", "asymmetric_load", "ward", "xward")
-_CONVERTER_TABLES = ("svc", "ssc", "vsc", "vsc_stacked", "vsc_bipolar", "b2b_vsc", "bi_vsc")
+_CONVERTER_TABLES = ("svc", "ssc", *VSC_TABLES)
 _GENERATOR_TABLES = ("sgen", "asymmetric_sgen", "gen", "ext_grid")
 _BUS_KINDS = {
     "v": SensorKind.VOLTAGE_PU,
@@ -170,8 +171,7 @@ def _get_scheduled_power(rows: Records) -> Any:
         p_mw /= rows.get_positive_numbers("efficiency_percent", 100)
         power = p_mw * (1 + 1j * np.tan(np.arccos(np.minimum(rows.get_positive_numbers("cos_phi", 1), 1))))
     else:
-        # The constant-impedance part of a ward is a shunt; that of an extended ward is part of its injection.
-        parts = {"ward": ["s"], "xward": ["s", "z"]}.get(rows.name, ["_a", "_b", "_c"] if "asym" in rows.name else [""])
+        parts = ["s"] if "ward" in rows.name else ["_a", "_b", "_c"] if "asym" in rows.name else [""]
         power = np.sum([rows.get_complex_numbers(f"p{part}_mw", f"q{part}_mvar", 0) for part in parts], axis=0)
     return power * rows.get_numbers("scaling", 1)
 
@@ -184,7 +184,13 @@ def _get_reactive_limits(network: Network, rows: Records, stem: str) -> tuple[Fl
 
 def _add_appliances(builder: GridBuilder, network: Network) -> None:
     for name in (*_LOAD_TABLES, *_CONVERTER_TABLES):
-        builder.add_loads(*network.locate_buses(name), _get_scheduled_power(network[name]))
+        fractions = get_load_fractions(network) if name == "load" else 0
+        builder.add_loads(*network.locate_buses(name), _get_scheduled_power(network[name]), fractions)
+    # The constant-impedance part of a ward is a shunt; that of an extended ward is part of its injection.
+    power_mva = network["xward"].get_complex_numbers("pz_mw", "qz_mvar", 0)
+    bus, is_in_service = network.locate_buses("xward")
+    builder.add_loads(bus, is_in_service & (power_mva != 0), power_mva, np.array([[0], [0], [1], [1]]))
+    add_compensators(builder, network)
     for name in ("sgen", "asymmetric_sgen"):
         builder.add_generators(*network.locate_buses(name), _get_scheduled_power(network[name]))
     rows, (bus, is_in_service) = network["gen"], network.locate_buses("gen")

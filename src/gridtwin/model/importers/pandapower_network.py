@@ -20,7 +20,7 @@ _ID_BLOCKS = {"line": 0, "trafo": 1, "trafo3w": 2, "impedance": 5, "switch": 6}
 _SOLVER_OPTION = re.compile(
     "ac|algorithm|check_connectivity|copy_constraints_to_ppc|delta(_q)?|distributed_slack|enforce_p_lims|init.*|"
     "lightsim2grid|max_iteration|mode|numba|only_v_results|permc_spec|recycle|run_control|tdpf_.*|tolerance_.*|"
-    "trafo_loading|use_umfpack|v_debug|voltage_depend_loads"
+    "trafo_loading|use_umfpack|v_debug"
 )
 """Options that choose how a power flow is solved or dispatched, and leave the network's equations unchanged."""
 
@@ -35,6 +35,7 @@ class Options(msgspec.Struct, forbid_unknown_fields=True):
     consider_line_temperature: bool = False
     neglect_open_switch_branches: bool = False
     enforce_q_lims: bool = False
+    voltage_depend_loads: bool = True
     tdpf: bool = False
 
 

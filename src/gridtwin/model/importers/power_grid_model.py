@@ -59,10 +59,12 @@ def parse_power_grid_model(document: dict[str, Any], frequency_hz: float | None 
         tables["shunt"].id, shunt_bus, highest=1, initial=is_shunt_connected, step_pu=_get_shunt_admittances(tables)
     )
     for name in ("sym_load", "asym_load"):
-        builder.add_loads(*_locate_appliances(tables, name), _get_specified_power(tables[name]))
+        fractions = _get_voltage_exponents(tables[name]) == np.array([[1], [1], [2], [2]])
+        builder.add_loads(*_locate_appliances(tables, name), _get_specified_power(tables[name]), fractions)
     for name in ("sym_gen", "asym_gen"):
         power_mva, setpoint_pu = _get_specified_power(tables[name]), _get_setpoints(tables, name)
-        builder.add_generators(*_locate_appliances(tables, name), power_mva, setpoint_pu)
+        exponent = _get_voltage_exponents(tables[name])
+        builder.add_generators(*_locate_appliances(tables, name), power_mva, setpoint_pu, voltage_exponent=exponent)
     sources = tables["source"]
     source_angle = np.rad2deg(sources.get_numbers("u_ref_angle", 0))
     builder.add_sources(*_locate_appliances(tables, "source"), sources.get_positive_numbers("u_ref", 1), source_angle)
@@ -143,6 +145,12 @@ def _get_shunt_admittances(tables: _Tables) -> ComplexArray:
     shunts = tables["shunt"]
     base_kv = tables["node"].get_numbers("u_rated")[_locate_appliances(tables, "shunt")[0]] / 1e3
     return np.asarray(shunts.get_complex_numbers("g1", "b1") * base_kv**2)
+
+
+def _get_voltage_exponents(records: Records) -> FloatArray:
+    """Convert LoadGenType, which is 1 for const_impedance and 2 for const_current, to `Generators.voltage_exponent`."""
+    load_type = records.get_numbers("type", 0)
+    return np.select([load_type == 1, load_type == 2], [2.0, 1.0], np.nan)
 
 
 def _get_specified_power(records: Records) -> ComplexArray:
