@@ -13,4 +13,8 @@ its files a new name. Both branches are then copied.
 
 **Test.** `test_both_branches_of_a_rolled_back_trail_reach_both_nodes`.
 
-**Cost.** Each copy reads the current file, up to 4 MiB, on both nodes. By reading, a single API node has no peer to show the rollback, so new backups have only the longer branch.
+**Cost.** Each copy reads the current file, up to 4 MiB, on both nodes.
+
+**A single API node** has no peer to show the rollback, and new backups kept only the longer branch. A backup now compares each trail with
+its earlier copy, and stores a fork under a name that is derived from its first different record, so that later backups extend it.
+`test_a_backup_keeps_both_branches_of_the_only_rolled_back_trail` shows it. A backup reads each changed audit file twice more.

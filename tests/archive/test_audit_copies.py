@@ -83,18 +83,26 @@ async def test_records_survive_downtime_and_the_replacement_of_both_disks(nodes)
     assert [record.id for record in await nodes.logs[0].read(3, before="f")] == list("edc")
 
 
-async def test_a_backup_keeps_the_records_of_a_replaced_disk(nodes, tmp_path):
+def create_backup_run(nodes, tmp_path):
     backup = Backup(str(tmp_path / "backup"), None)
     backup.objects.create_markers()
-    run = BackupRun(SimpleNamespace(config=nodes.config, peers=nodes.peers), tmp_path, backup, print)
+    return BackupRun(SimpleNamespace(config=nodes.config, peers=nodes.peers), tmp_path, backup, print), backup
+
+
+def list_record_ids(backup, trails):
+    data = b"".join(backup.read_file(checksum) for files in trails.values() for checksum in files.values())
+    return sorted(record.id for record in audit_files._decode_backwards(data))
+
+
+async def test_a_backup_keeps_the_records_of_a_replaced_disk(nodes, tmp_path):
+    run, backup = create_backup_run(nodes, tmp_path)
     nodes.start_node(0)
     await nodes.append_records(0, "abc")
     earlier = await run._copy_audit_files({})
     await nodes.replace_disk(0)
     await nodes.append_records(0, "d")
     trails = await run._copy_audit_files(earlier)
-    data = b"".join(backup.read_file(checksum) for files in trails.values() for checksum in files.values())
-    assert sorted(record.id for record in audit_files._decode_backwards(data)) == list("abcd")
+    assert list_record_ids(backup, trails) == list("abcd")
 
 
 @pytest.mark.parametrize("new_ids", ["e", "efgh"])
@@ -115,3 +123,23 @@ async def test_both_branches_of_a_rolled_back_trail_reach_both_nodes(nodes, new_
     nodes.start_node(1)
     for index in (0, 1):
         await nodes.wait_for_local_records(index, list(f"abcd{new_ids}")[::-1])
+
+
+@pytest.mark.parametrize("new_ids", ["e", "efgh"])
+async def test_a_backup_keeps_both_branches_of_the_only_rolled_back_trail(nodes, tmp_path, new_ids):
+    run, backup = create_backup_run(nodes, tmp_path)
+    nodes.start_node(0)
+    await nodes.append_records(0, "a")
+    nodes.logs[0]._trails.get_own_name()
+    shutil.copytree(nodes.directory / "api-0", nodes.directory / "image")
+    await nodes.append_records(0, "bcd")
+    trails = await run._copy_audit_files({})
+    await nodes.stop_node(0)
+    shutil.move(nodes.directory / "api-0", nodes.directory / "removed")
+    shutil.move(nodes.directory / "image", nodes.directory / "api-0")
+    nodes.start_node(0)
+    for record_id in new_ids:
+        await nodes.append_records(0, record_id)
+        trails = await run._copy_audit_files(trails)
+    assert set(list_record_ids(backup, trails)) == set(f"abcd{new_ids}")
+    assert len(trails) == 2

@@ -4,6 +4,7 @@ The metadata is read first. Whatever it names was acknowledged before, so it is 
 """
 
 import asyncio
+import contextlib
 import functools
 import io
 import tempfile
@@ -246,8 +247,7 @@ class BackupRun:
             try:
                 for name in await _list_audit_trails(client):
                     files = await self._copy_audit_trail(client, name)
-                    known = trails.get(name, files)
-                    trails[name or node.name] = await asyncio.to_thread(max, files, known, key=self._measure_trail)
+                    await asyncio.to_thread(self._add_trail, trails, name or node.name, files)
                 has_copied = True
             except UnavailableError as error:
                 self._report(f"warning: the audit files of {node.name} were not copied: {error}")
@@ -257,6 +257,23 @@ class BackupRun:
             if not await asyncio.to_thread(self._backup.has_file, checksum):
                 await asyncio.to_thread(self._backup.complete_file, checksum)
         return trails
+
+    def _add_trail(self, trails: dict[str, dict[int, int]], name: str, files: dict[int, int]) -> None:
+        """A trail that has forked, because its disk was rolled back, is named after its first record since then."""
+        while (record := self._find_diverging_record(trails.get(name, files), files)) is not None:
+            name = f"{xxh3_64_hexdigest(name.encode() + record)}/{name.rpartition('/')[2]}"
+        trails[name] = max(files, trails.get(name, files), key=self._measure_trail)
+
+    def _find_diverging_record(self, known: dict[int, int], files: dict[int, int]) -> bytes | None:
+        """Return the first line of `files` that differs from `known`, or None if one copy continues the other."""
+        old, new = ({number or max(copy) + 1: copy[number] for number in copy} for copy in (known, files))
+        for number in sorted(number for number in old.keys() & new.keys() if old[number] != new[number]):
+            with contextlib.suppress(CorruptSegmentError):
+                old_lines, new_lines = (self._backup.read_file(copy[number]).split(b"\n") for copy in (old, new))
+                for old_line, new_line in zip(old_lines, new_lines, strict=False):
+                    if not old_line.startswith(new_line) and not new_line.startswith(old_line):
+                        return new_line
+        return None
 
     def _measure_trail(self, files: dict[int, int]) -> tuple[int, int]:
         try:
