@@ -11,8 +11,11 @@ In each case, silent gateways left a closed breaker `open` by a crew report.
 
 **Test.** The last three in `tests/telemetry/test_evidence.py`, and `test_flows_that_arrive_late_overrule_only_a_wrong_report`.
 
-**Cost.** 24 bytes for each status sensor on a log node. A mark does not name its sensor, so an operator must also suppress a silent second sensor.
+**Cost.** 24 bytes for each status sensor on a log node.
 Each history node lists every shard's overrides once a second, and estimates a past state for each review. Not measured at full size.
 
-**Remains.** Late flows end a report only after their review, which needs a history node. Only a gateway's newest time is reviewed, and a log node
-that restarts over 16 s later has forgotten it: `tests/known_bugs/test_core.py`. The scan of J6 could recover it; that was not built.
+**After a restart.** A log node that restarted over 16 s later had forgotten the gateway's newest time. The scan of J6 now recovers it, and the history
+node asks every replica, because only one may have scanned: `test_flows_before_a_long_restart_overrule_an_earlier_report`.
+
+**Remains.** Late flows end a report only after their review, which needs a history node. Only a gateway's newest time is reviewed, and the scan covers only
+areas with a report.

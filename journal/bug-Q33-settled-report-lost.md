@@ -5,6 +5,5 @@ A breaker with one suppressed and one silent sensor became unknown.
 
 **Cause.** Since 674b9a6, the settlement depends on a reading that only the running table has.
 
-**Open.** No fix has been tried. The change stays, because it ends a wrong position (Q11).
-
-**Test.** tests/known_bugs/test_crew_reports.py.
+**Fix, test and cost.** Those of [Q32](bug-Q32-resend-settles-dispute.md). The records name their sensors, so only one that differs must be
+suppressed.

@@ -5,6 +5,9 @@ The report stayed overruled after the suppression was renewed.
 
 **Cause.** Since 674b9a6, `position_times_us` keeps a change of any age, also a suppressed one.
 
-**Open.** No fix has been tried. The change stays, because it ends a wrong position (Q11).
+**Fix.** A change only disputes the report if a suppression overlaps the time between the last agreeing reading and the first differing one.
+Testing the change's own time would not do: a rebuilt table knows only an upper bound.
 
-**Test.** tests/known_bugs/test_crew_reports.py.
+**Test.** `test_a_change_of_a_suppressed_sensor_only_disputes_a_report_after_the_suppression`, and that of [Q32](bug-Q32-resend-settles-dispute.md).
+
+**Cost.** A real operation just after a suppression only disputes. The index forgets a suppression 7 days after its creation.

@@ -5,6 +5,11 @@ The past state was closed, while the live one stayed `open, inferred`.
 
 **Cause.** `_has_version_used` takes a gateway that was not silent for one whose readings were used.
 
-**Open.** No fix has been tried.
+**Fix.** It also compares the frame of that time at the version's cut and at the head's. A pass now fetches all event times first, and so waits
+for one head instead of one for each report and gateway.
 
-**Test.** tests/known_bugs/test_crew_reports.py.
+**Test.** `test_late_flows_of_gateways_with_timely_heartbeats_overrule_a_report`.
+
+**Cost.** Two past frames of one area whenever a gateway at an applied report falls silent.
+
+**Remains**, by reading. Only the time of a gateway's newest reading is reviewed, so timely readings of its other sensors hide late flows.

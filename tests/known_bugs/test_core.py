@@ -1,12 +1,9 @@
 """Known bugs of the log, the versions and their failover. Each test fails on its assertion until its bug is fixed."""
 
-import asyncio
 import signal
 
 import pytest
 
-from gridtwin.model.times import get_system_time_us
-from gridtwin.telemetry.layout import STATUS_LOOKBACK_US
 from tests.cluster.test_shard_outages import (  # noqa: F401
     RESULT_SHARD_NAMES,
     cluster,
@@ -14,7 +11,6 @@ from tests.cluster.test_shard_outages import (  # noqa: F401
     restart_without_node,
     wait_for_current_version,
 )
-from tests.telemetry.test_overruling import report_loaded_breaker_open, send_analog_readings, site  # noqa: F401
 
 RECOVERY_TIMEOUT_S = 15.0
 
@@ -32,17 +28,3 @@ async def test_a_worker_fails_over_with_every_api_node_while_the_result_shard_is
     cluster.processes.stop(["worker-0", "api-0", *RESULT_SHARD_NAMES], signal.SIGKILL)
     cluster.processes.start(["api-0"])
     assert await has_current_areas(cluster, version + 20, 2 * RECOVERY_TIMEOUT_S)
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="Q11: restarted log nodes forget flows that no version has had")
-async def test_flows_before_a_long_restart_overrule_an_earlier_report(site):  # noqa: F811
-    processes, log_names = site.supervisor.processes, [node.name for node in site.supervisor.config.get_nodes("log")]
-    await report_loaded_breaker_open(site)
-    processes.stop(["sequencer-0"])
-    sending = asyncio.create_task(send_analog_readings(site, get_system_time_us()))
-    await asyncio.sleep(STATUS_LOOKBACK_US / 1e6 + 3)
-    processes.stop([*log_names, "history-0"])
-    processes.start([*log_names, "history-0", "sequencer-0"])
-    await sending
-    await asyncio.sleep(RECOVERY_TIMEOUT_S)
-    assert (await site.client.list_overrides())[-1].overruled_at

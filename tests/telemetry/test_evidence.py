@@ -167,7 +167,7 @@ def test_a_newer_status_that_was_never_fresh_conflicts_with_a_crew_report():
         ([(-8, CLOSED, Quality.COMMUNICATION_LOST)], []),
         ([(-8, CLOSED), (-8, OPEN)], []),
         ([(-11 + 0.6 * index, (OPEN, CLOSED)[index % 2]) for index in range(8)], []),
-        ([(-8, CLOSED)], [(-9, OPEN)]),
+        ([(-8, CLOSED)], [(-8, OPEN)]),
     ],
     ids=["older", "flagged", "identity_conflict", "chatter", "sensors_disagree"],
 )
@@ -175,6 +175,14 @@ def test_an_expired_status_that_was_unusable_or_is_older_leaves_a_crew_report(re
     payloads = [create_payload("gw-a", [("cb-change", *reading)]) for reading in readings]
     payloads += [create_payload("gw-b", [("cb-second", *reading)]) for reading in second_readings]
     assert get_evidence(create_override("cb-change", -12, 10, "open"), *payloads) == Evidence.OVERRIDE
+
+
+def test_the_newer_of_two_disagreeing_sensors_conflicts_with_a_report_whether_fresh_or_late():
+    payloads = create_payload("gw-a", [("cb-change", -8, CLOSED)]), create_payload("gw-b", [("cb-second", -9, OPEN)])
+    for as_of_s in (-3.5, 0):
+        assert (
+            get_evidence(create_override("cb-change", -12, 10, "open"), *payloads, as_of_s=as_of_s) == Evidence.CONFLICT
+        )
 
 
 @pytest.mark.parametrize("table_as_of_s", [-1000, 0])
@@ -214,3 +222,29 @@ def test_an_operation_against_a_crew_report_counts_although_its_age_exceeds_the_
     operation = create_payload("gw-far", [("cb-periodic", -3601, OPEN), ("cb-periodic", -3600, CLOSED)])
     view = build_view(create_override("cb-periodic", -4000, 10, "open"), operation)
     assert view.get_breaker("cb-periodic")["change_age_us"] < NO_AGE_US
+
+
+def create_disputed_report(sensor_id, created_s, disputed_s):
+    report = decode_override(create_override(sensor_id, created_s, 10, "open"))
+    return encode_override(replace(report, disputed_at_us=get_time_us(disputed_s)))
+
+
+def test_a_resent_agreement_from_before_the_dispute_does_not_settle_it():
+    """A rebuilt table lacks the reading that caused the dispute."""
+    resent = create_payload("gw-far", [("cb-periodic", -100, OPEN)])
+    report = create_disputed_report("cb-periodic", -60, -50)
+    assert get_evidence(report, resent, sensor_id="cb-periodic") != Evidence.OVERRIDE
+
+
+def test_a_rebuilt_table_applies_the_same_disputed_reports():
+    overrides = create_disputed_report("cb-change", -60, -50), create_override("cb-change", -40, 10)
+    stuck = create_payload("gw-a", [("cb-change", -1, CLOSED)])
+    old_agreement = create_payload("gw-b", [("cb-second", -100, OPEN)])
+    assert get_evidence(*overrides, stuck) == get_evidence(*overrides, stuck, old_agreement) == Evidence.OVERRIDE
+
+
+def test_a_change_of_a_suppressed_sensor_only_disputes_a_report_after_the_suppression():
+    scans = [("cb-periodic", time_s, CLOSED if time_s >= -40 else OPEN) for time_s in range(-45, 1)]
+    payloads = [create_payload("gw-far", [scan]) for scan in scans]
+    overrides = create_override("cb-periodic", -50, 10, "open"), create_override("cb-periodic", -50, -2)
+    assert build_view(*overrides, *payloads).get_breaker("cb-periodic")["change_age_us"] == NO_AGE_US

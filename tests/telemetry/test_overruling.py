@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from gridtwin.client.gateway import GatewayClient
 from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.initialization import get_profile_path
 from gridtwin.estimation.local import estimate_frames
@@ -15,7 +16,7 @@ from gridtwin.model.frame import Evidence
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position, SensorKind
 from gridtwin.model.state import Label, Reason
 from gridtwin.model.times import get_system_time_us, parse_time
-from gridtwin.runtime.profile import load_profile
+from gridtwin.runtime.profile import load_gateway_profiles, load_profile
 from gridtwin.telemetry.layout import STATUS_LOOKBACK_US
 from gridtwin.telemetry.overrides import Override
 from gridtwin.versions.overruling import Overruler
@@ -136,14 +137,18 @@ async def report_loaded_breaker_open(site):
     return breaker
 
 
+async def wait_until_overruled(site):
+    async with asyncio.timeout(TIMEOUT_S):
+        while not (await site.client.list_overrides())[-1].overruled_at:
+            await asyncio.sleep(0.2)
+
+
 async def test_flows_that_arrive_late_overrule_only_a_wrong_report(site):
     await site.client.report_breaker(site.sensor_ids[0], "closed", reason="seen on site", duration_s=3600)
     breaker, time_us = await report_loaded_breaker_open(site), get_system_time_us() + 500_000
     await asyncio.sleep(7)
     await send_analog_readings(site, time_us)
-    async with asyncio.timeout(TIMEOUT_S):
-        while not (await site.client.list_overrides())[-1].overruled_at:
-            await asyncio.sleep(0.2)
+    await wait_until_overruled(site)
     await wait_for_complete_version(site.supervisor)
     breakers = get_whole_state(await site.client.get_update()).breakers
     assert (breakers[breaker]["label"], breakers[0]["reason"]) == (Label.UNKNOWN, Reason.OVERRIDE)
@@ -195,3 +200,33 @@ async def test_newer_flows_overrule_reports_although_they_do_not_tell_the_open_e
     Overruler(lambda _: Store()).review_states(system, AS_OF_US, {0: frame}, {0: state})
     await asyncio.gather(*(asyncio.all_tasks() - earlier_tasks))
     assert [override.overruled_at_us for override in appended] == [AS_OF_US] * expected_count
+
+
+async def test_late_flows_of_gateways_with_timely_heartbeats_overrule_a_report(site):
+    await report_loaded_breaker_open(site)
+    time_us = get_system_time_us() + 100_000
+
+    async def send_heartbeats(gateway_id, profile):
+        async with GatewayClient.from_profile(
+            gateway_id, profile, spool_directory=None, flush_interval_s=None
+        ) as client:
+            for _ in range(14):
+                await asyncio.sleep(0.5)
+                client.submit_encoded(b"", now_us := get_system_time_us(), now_us)
+
+    profiles = load_gateway_profiles(get_profile_path(site.supervisor.config_path, "gateways"))
+    await asyncio.gather(*(send_heartbeats(*item) for item in profiles.items()))
+    await send_analog_readings(site, time_us)
+    await wait_until_overruled(site)
+
+
+async def test_flows_before_a_long_restart_overrule_an_earlier_report(site):
+    processes, log_names = site.supervisor.processes, [node.name for node in site.supervisor.config.get_nodes("log")]
+    await report_loaded_breaker_open(site)
+    processes.stop(["sequencer-0"])
+    sending = asyncio.create_task(send_analog_readings(site, get_system_time_us()))
+    await asyncio.sleep(STATUS_LOOKBACK_US / 1e6 + 3)
+    processes.stop([*log_names, "history-0"])
+    processes.start([*log_names, "history-0", "sequencer-0"])
+    await sending
+    await wait_until_overruled(site)

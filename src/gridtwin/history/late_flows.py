@@ -1,7 +1,9 @@
 """Tests the crew reports that versions rely on against the newest analog readings that no version has used."""
 
 import asyncio
+import contextlib
 import time
+from itertools import compress
 
 import numpy as np
 import structlog
@@ -13,10 +15,11 @@ from gridtwin.log.client import ShardClient
 from gridtwin.model.sensors import ELEMENT_TYPES, MAX_READING_AGE_US, ElementType
 from gridtwin.model.state import Reason
 from gridtwin.model.system import System, get_gateway_areas
+from gridtwin.runtime.config import NodeConfig
 from gridtwin.runtime.context import NodeContext
 from gridtwin.telemetry.messages import EventTimesRequest
 from gridtwin.telemetry.overrides import Override
-from gridtwin.telemetry.queries import OVERRIDE_TIMEOUT_S, TelemetryQueries
+from gridtwin.telemetry.queries import STATUS_TIMEOUT_S, TelemetryQueries
 from gridtwin.versions.manifest import Manifest
 from gridtwin.versions.overruling import find_contradictions, mark_report
 from gridtwin.versions.reader import VersionReader, decode_area
@@ -59,20 +62,40 @@ class LateFlowReviewer:
                 reviewed_us[report] = known.get(report) or dict.fromkeys(
                     await asyncio.to_thread(_list_branch_gateways, system, report.sensor_index), report.created_at_us
                 )
-                try:
-                    await self._review_report(system, report, reviewed_us[report])
-                except GridtwinError as error:
-                    logger.debug("late_flow_review_failed", sensor_index=report.sensor_index, error=str(error))
+        times_us = await self._fetch_event_times(system, sorted({key for item in reviewed_us.values() for key in item}))
+        now_us = self._context.clock.get_time_us()
+        for report, report_reviewed_us in reviewed_us.items():
+            try:
+                await self._review_report(system, report, report_reviewed_us, times_us, now_us)
+            except GridtwinError as error:
+                logger.debug("late_flow_review_failed", sensor_index=report.sensor_index, error=str(error))
 
-    async def _review_report(self, system: System, report: Override, reviewed_us: dict[int, int]) -> None:
+    async def _fetch_event_times(self, system: System, gateways: list[int]) -> dict[int, int]:
+        """Ask every replica: after a restart, only one that has served frames has read the older entries."""
+        times_us, deadline_s = dict.fromkeys(gateways, 0), time.monotonic() + STATUS_TIMEOUT_S
+        gateway_shards = get_gateway_areas(system)[gateways] % self._shards.shard_count
+
+        async def fetch_member_times(member: NodeConfig, shard: int) -> None:
+            request = EventTimesRequest(list(compress(gateways, gateway_shards == shard)), system.content_hash)
+            with contextlib.suppress(GridtwinError):
+                response = await self._shards.call_member(member, request, list[int], deadline_s, "")
+                for gateway, time_us in zip(request.gateways, response, strict=True):
+                    times_us[gateway] = max(times_us[gateway], time_us)
+
+        shards = np.unique(gateway_shards).tolist()
+        await asyncio.gather(
+            *(fetch_member_times(item, shard) for shard in shards for item in self._shards.get_members(shard))
+        )
+        return times_us
+
+    async def _review_report(
+        self, system: System, report: Override, reviewed_us: dict[int, int], times_us: dict[int, int], now_us: int
+    ) -> None:
         gateway_areas = get_gateway_areas(system)
         area = int(gateway_areas[system.sensors.gateway_index[report.sensor_index]])
         breaker = int(system.sensor_target_index[report.sensor_index])
         for gateway in reviewed_us:
-            request, gateway_area = EventTimesRequest([gateway], system.content_hash), int(gateway_areas[gateway])
-            shard = gateway_area % self._shards.shard_count
-            (time_us,) = await self._shards.call(shard, request, list[int], OVERRIDE_TIMEOUT_S)
-            now_us = self._context.clock.get_time_us()
+            time_us, gateway_area = times_us[gateway], int(gateway_areas[gateway])
             if not reviewed_us[gateway] < time_us < now_us - MAX_READING_AGE_US:
                 continue
             head = await self._wait_for_head(now_us)  # Its cuts contain the readings.
@@ -98,12 +121,18 @@ class LateFlowReviewer:
         return head
 
     async def _has_version_used(self, head: Manifest, area: int, gateway_row: int, time_us: int) -> bool:
-        """Whether the last version before the expiry of the readings at `time_us` had heard their gateway."""
+        """Whether the last version before the expiry of the readings at `time_us` had them all."""
         manifest = await self._reader.find_version_as_of(time_us + MAX_READING_AGE_US, head)
         if manifest is None or manifest.as_of_us < time_us or manifest.model_hash != head.model_hash:
             return False
         (record,) = await self._reader.read_areas(manifest, [area])
-        return record.has_frame and gateway_row not in record.silent_gateways
+        if not record.has_frame or gateway_row in record.silent_gateways:
+            return False
+        scans = ScanClient(self._shards)
+        (used, _), (known, _) = [
+            await scans.fetch_frames(head.model_hash, item, time_us, [area]) for item in (manifest, head)
+        ]
+        return used[area].quantities.tobytes() == known[area].quantities.tobytes()
 
 
 def _list_branch_gateways(system: System, status_sensor: int) -> list[int]:

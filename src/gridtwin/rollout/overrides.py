@@ -13,7 +13,7 @@ from gridtwin.log.client import ShardClient
 from gridtwin.model.catalog import PointCatalog, get_keys
 from gridtwin.model.system import System
 from gridtwin.runtime.context import NodeContext
-from gridtwin.telemetry.override_keys import convert_to_stored, get_gateway_key, list_later_keys
+from gridtwin.telemetry.override_keys import convert_to_stored, find_moved_row, get_gateway_key
 from gridtwin.telemetry.override_writer import MAX_REQUEST_LEAD_US, OverrideWriter
 from gridtwin.telemetry.overrides import Override, create_withdrawal, get_target_sensor
 from gridtwin.telemetry.queries import TelemetryQueries
@@ -55,7 +55,9 @@ class OverrideGuard:
         for override in await self._old.list_overrides(self._get_listing_time_us()):
             sensor_id = previous.sensors.id[get_target_sensor(previous, override)]
             sensor_key = convert_to_stored(previous, override).sensor_index
-            is_ended = _is_retired(self._new.catalog, sensor_key) and self._find_moved_row(sensor_key) is None
+            is_ended = (
+                _is_retired(self._new.catalog, sensor_key) and find_moved_row(self._new.catalog, sensor_key) is None
+            )
             if is_ended and (override.kind != "suppression" or sensor_id in self._system.sensors.id):
                 line = f"  {override.kind} of {sensor_id.decode()} by {override.author}: {override.reason!r}"
                 lines.append((override.created_at_us, line))
@@ -95,17 +97,13 @@ class OverrideGuard:
                     create_withdrawal(stored, WITHDRAWAL_AUTHOR, WITHDRAWAL_REASON, time_us)
                 )
 
-    def _find_moved_row(self, sensor_key: int) -> int | None:
-        """Return the row in the new model of a sensor of the active model whose gateway moves."""
-        keys = list_later_keys(self._new.catalog, sensor_key)
-        return self._new.catalog.find_sensor_row(keys[0]) if keys else None
-
     async def _copy_moved_overrides(self) -> None:
         """Give each moving sensor its overrides, and end the outdated copies that an abandoned change has left."""
         system, time_us = self._system, self._get_listing_time_us()
         expected = []
         for override in await self._old.list_overrides(time_us):
-            if (row := self._find_moved_row(convert_to_stored(self._previous, override).sensor_index)) is not None:
+            sensor_key = convert_to_stored(self._previous, override).sensor_index
+            if (row := find_moved_row(self._new.catalog, sensor_key)) is not None:
                 expected.append(replace(override, sensor_index=row))
         targets = {(item.kind, get_target_sensor(system, item)) for item in expected}
         copies = await self._new.list_overrides(time_us)

@@ -4,7 +4,7 @@ from gridtwin.arrays import BoolArray, IndexArray, Int64Array, RecordArray
 from gridtwin.jit import compile_leaf_kernel
 from gridtwin.model.frame import NO_AGE_US, Evidence
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position
-from gridtwin.telemetry.layout import BUCKET_COUNT, BUCKET_SHIFT, CONFLICT_BIT, STATUS_LOOKBACK_US, TableArrays
+from gridtwin.telemetry.layout import BUCKET_COUNT, BUCKET_SHIFT, CONFLICT_BIT, TableArrays
 
 CHATTER_CHANGE_COUNT = 6
 """This many changes within MAX_READING_AGE_US are chatter. A trip with two failed recloses has five."""
@@ -35,48 +35,26 @@ def _find_changes(buckets: RecordArray, row: int, min_time_us: int) -> tuple[int
 
 
 @compile_leaf_kernel
-def find_contradicting_readings(
-    table: TableArrays,
-    member_start: IndexArray,
-    members: RecordArray,
-    breaker_indices: Int64Array,
-    reports: RecordArray,
-    is_suppressed: BoolArray,
-    times_us: Int64Array,
-    is_settled: BoolArray,
-) -> None:
-    """Find the newer good status readings, of any age, that would have been fresh and differed from the crew `reports`.
+def merge_statuses(table: TableArrays, sensors: Int64Array, times_us: Int64Array, is_unusable: BoolArray) -> None:
+    """Add the table's good readings, of any age, to `times_us`, which has a row of `position_times_us` per sensor.
 
-    Row i of the zeroed `times_us` gets the time of the reading against `reports[i]`, on breaker `breaker_indices[i]`,
-    and that of the sensor's change to its position, if that followed the report too. `is_settled[i]` gets whether the
-    newest good reading agrees, or every sensor is suppressed. `is_suppressed` has the rows of `table.buckets`.
+    `is_unusable` gets whether the newest of them is chatter, or has a copy with a flag or another value.
     """
-    for index in range(len(reports)):
-        report, breaker = reports[index], breaker_indices[index]
-        agreed_us = differed_us = changed_us = sensor_count = 0
-        for member_index in range(member_start[breaker], member_start[breaker + 1]):
-            sensor = members[member_index]["sensor_index"]
-            row, stamp = table.status_index[sensor], table.slots[sensor]["stamp"]
-            if is_suppressed[row]:
-                continue
-            sensor_count += 1
-            bucket = table.buckets[row, 0]
-            time_us = ((bucket["number"] - 1) << BUCKET_SHIFT) + max(bucket["last_open"], bucket["last_closed"]) - 1
-            if bucket["number"] == 0 or (stamp >> 8 == time_us and stamp & 0xFF != 0):
-                continue
-            if _find_changes(table.buckets, row, time_us - MAX_READING_AGE_US)[0] >= CHATTER_CHANGE_COUNT:
-                continue
-            if (_OPEN if bucket["last_open"] > bucket["last_closed"] else _CLOSED) == report["position"]:
-                agreed_us = max(agreed_us, time_us)
-            elif time_us > max(report["created_at_us"], differed_us):
-                differed_us, changed_us = time_us, _find_changes(table.buckets, row, report["created_at_us"] + 1)[1]
-                first_us, has_changed = table.position_times_us[row, 0], table.seen_positions[row] == _OPEN | _CLOSED
-                if not changed_us and has_changed and first_us > report["created_at_us"]:
-                    changed_us = first_us  # The change precedes the oldest bucket.
-        is_settled[index] = sensor_count == 0 or agreed_us > differed_us
-        # Sensors that disagree with each other contradict no report.
-        if differed_us and (changed_us > agreed_us or differed_us > agreed_us + STATUS_LOOKBACK_US):
-            times_us[index, 0], times_us[index, 1] = differed_us, changed_us
+    for index in range(len(sensors)):
+        row, stamp = table.status_index[sensors[index]], table.slots[sensors[index]]["stamp"]
+        own, merged = table.position_times_us[row], times_us[index]
+        open_us, closed_us = max(own[_OPEN], merged[_OPEN]), max(own[_CLOSED], merged[_CLOSED])
+        newest_us, other_us = max(open_us, closed_us), min(open_us, closed_us)
+        first_us = newest_us
+        for time_us in (_find_changes(table.buckets, row, other_us + 1)[1] or own[0], merged[0]):
+            if time_us > other_us:
+                first_us = min(first_us, time_us)
+        merged[0], merged[_OPEN], merged[_CLOSED] = first_us, open_us, closed_us
+        is_unusable[index] = newest_us > 0 and (
+            newest_us == other_us
+            or (stamp >> 8 == newest_us and stamp & 0xFF != 0)
+            or _find_changes(table.buckets, row, newest_us - MAX_READING_AGE_US)[0] >= CHATTER_CHANGE_COUNT
+        )
 
 
 @compile_leaf_kernel

@@ -53,6 +53,12 @@ def list_later_keys(catalog: PointCatalog, sensor_key: int) -> list[int]:
     return list(catalog.sensor_key[catalog.point_start[gateway_keys] + wire_index].tolist())
 
 
+def find_moved_row(catalog: PointCatalog, sensor_key: int) -> int | None:
+    """Return the row of a sensor that had `sensor_key` until the last move of its gateway."""
+    keys = list_later_keys(catalog, sensor_key)
+    return catalog.find_sensor_row(keys[0]) if keys else None
+
+
 def get_override_area(catalog: PointCatalog, stored: Override) -> int:
     """Return the area whose shard stores the override."""
     if stored.moved_to_area is not msgspec.UNSET:

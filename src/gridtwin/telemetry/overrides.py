@@ -6,6 +6,7 @@ An override is a log entry of its own, so a cut determines which overrides a fra
 import math
 from collections import defaultdict
 from functools import cmp_to_key
+from itertools import pairwise
 from typing import Literal
 
 import msgspec
@@ -42,6 +43,15 @@ OverrideSelection = Literal["active", "unexpired", "later"]
 _Target = tuple[OverrideKind, int]
 
 
+class LoggedStatus(msgspec.Struct, frozen=True):
+    """A status sensor's row of `TableArrays.position_times_us`."""
+
+    sensor_id: str
+    times_us: tuple[int, int, int]
+    record_count: int
+    """Of this sensor and crew report, with this record."""
+
+
 class Override(msgspec.Struct, frozen=True):
     """The newest override of one kind and target replaces the earlier ones, also once it has expired.
 
@@ -65,6 +75,8 @@ class Override(msgspec.Struct, frozen=True):
     and applies only in a model in which that key is of this area."""
     is_cancelled: bool | msgspec.UnsetType = msgspec.UNSET
     """True in a copy of an override that a wrong clock has dated: it counts as never logged."""
+    statuses: tuple[LoggedStatus, ...] | msgspec.UnsetType = msgspec.UNSET
+    """Set in a copy of a crew report: readings of the breaker that a rebuilt table would lack. No index holds them."""
 
 
 def validate_override(system: System, override: Override) -> None:
@@ -134,6 +146,10 @@ def _is_newer(override: Override, other: Override | None) -> bool:
     return msgspec.json.encode(original) > msgspec.json.encode(other_original)
 
 
+def _compare_overrides(item: Override, other: Override) -> int:
+    return 1 if _is_newer(item, other) else -1
+
+
 def _create_row(override: Override) -> tuple[int, ...]:
     if override.kind == "suppression":
         position = SUPPRESSION
@@ -164,7 +180,7 @@ class OverrideIndex:
         self._forget_time_us = horizon_us
 
     def add_override(self, override: Override) -> None:
-        target = self._get_target(override)
+        target, override = self._get_target(override), msgspec.structs.replace(override, statuses=msgspec.UNSET)
         if override.is_cancelled is True:
             self._cancelled.add(get_original(override))
             self._pending -= (logged := self._logged.pop(target, set()))
@@ -218,12 +234,15 @@ class OverrideIndex:
 
     def select_later(self, as_of_us: int) -> list[Override]:
         """Return every record that was created after `as_of_us`, also withdrawn and replaced ones, oldest first."""
-
-        def compare_overrides(item: Override, other: Override) -> int:
-            return 1 if _is_newer(item, other) else -1
-
         later = (item for items in self._logged.values() for item in items if item.created_at_us > as_of_us)
-        return sorted(later, key=cmp_to_key(compare_overrides))
+        return sorted(later, key=cmp_to_key(_compare_overrides))
+
+    def list_suppressions(self, sensor_index: int) -> list[Override]:
+        """Return also those that have ended. Each expires at the latest when the next record replaces it."""
+        items = sorted(self._logged.get(("suppression", sensor_index), ()), key=cmp_to_key(_compare_overrides))
+        for index, (item, successor) in enumerate(list(pairwise(items))):
+            items[index] = msgspec.structs.replace(item, expires_at_us=min(item.expires_at_us, successor.created_at_us))
+        return [item for item in items if item.created_at_us < item.expires_at_us]
 
     def select_active_rows(self, as_of_us: int) -> RecordArray:
         """Return `select_active` as OVERRIDE_DTYPE, for an `as_of_us` at or after the horizon."""

@@ -12,6 +12,7 @@ from prometheus_client import Counter, Histogram
 
 from gridtwin.arrays import Int64Array
 from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.log.client import ShardClient
 from gridtwin.log.entries import Entry
 from gridtwin.log.replica import Replica
 from gridtwin.model.system import System
@@ -25,9 +26,11 @@ from gridtwin.telemetry.layout import TableLayout
 from gridtwin.telemetry.live_table import LiveTable
 from gridtwin.telemetry.override_keys import convert_to_stored
 from gridtwin.telemetry.overrides import Override
+from gridtwin.telemetry.queries import TelemetryQueries
 from gridtwin.telemetry.scan import EntryScan, compute_digests, read_reading_page
 from gridtwin.telemetry.scan_pacing import ScanPacer
 from gridtwin.telemetry.status_backfill import StatusBackfill
+from gridtwin.telemetry.status_records import StatusRecorder, forward_report_evidence
 from gridtwin.telemetry.table import TelemetryTable
 from gridtwin.telemetry.warmup import warm_up_kernels
 
@@ -80,7 +83,15 @@ class FrameService:
         self._areas = list(range(replica.shard, area_count, context.config.shard_count))
         self._area_set = frozenset(self._areas)
         table = LiveTable(TableLayout(context.system, self._areas), self._areas)
-        self.models = PerModel(context.system, table, self._prepare_table, on_release=self._release_table)
+        self.models = PerModel(
+            context.system,
+            table,
+            self._prepare_table,
+            on_activation=self._activate_table,
+            on_release=self._release_table,
+        )
+        self._active_table = table
+        self._forward_tasks: set[asyncio.Task[None]] = set()
         self._tables = [table]
         """Those of `models`, and the one that is being prepared."""
         self._lag_us = np.full(area_count, MIN_LAG_US, np.int64)
@@ -91,6 +102,7 @@ class FrameService:
         self._entry_time_s = -math.inf
         self._arrivals = ArrivalMeter()
         self._backfill = StatusBackfill(replica, self._areas)
+        self._recorder = StatusRecorder(replica)
         warm_up_kernels()
 
     async def run(self) -> None:
@@ -171,6 +183,18 @@ class FrameService:
             raise
         return table
 
+    def _activate_table(self, live: LiveTable) -> None:
+        previous, self._active_table = self._active_table, live
+        old, new = previous.layout.catalog, live.layout.catalog
+        has_moved = np.isin(new.gateways.id[len(old.gateways) :], old.gateways.id[old.gateway_key[previous.gateways]])
+        if previous.table is not None and has_moved.any() and previous.table.overrides.select_unexpired(0):
+            self._tables.append(previous)  # It follows the log after `models` has released it.
+            queries = TelemetryQueries(new.system, ShardClient(self._context))
+            task = asyncio.create_task(forward_report_evidence(previous.table, self._areas, queries))
+            self._forward_tasks.add(task)
+            task.add_done_callback(self._forward_tasks.discard)
+            task.add_done_callback(lambda _: self._release_table(previous))
+
     def _release_table(self, table: LiveTable) -> None:
         self._tables.remove(table)
 
@@ -178,6 +202,8 @@ class FrameService:
         self._backfill.record_omission(self._context.clock.get_time_us())
 
     async def _rebuild_tables(self) -> None:
+        for task in self._forward_tasks:
+            task.cancel()  # Its table is invalid too.
         for table in list(self.models.values.values()):
             self._record_omission()
             await self._rebuild_table(table)
@@ -263,6 +289,8 @@ class FrameService:
         except UnavailableError:
             DECLINED_FRAME_REQUESTS.labels(cause).inc()
             raise
+        if table is self.models.active.table:  # The keys of a model that is only prepared may be assigned again.
+            self._recorder.record_statuses(table, request.areas, request.as_of_us)
         FRAME_SECONDS.observe(time.perf_counter() - start_s)
         return messages.FramesResponse(
             encode_columns(columns), self._replica.get_cut(), table.newest_event_time_us, self._arrivals.delay_us

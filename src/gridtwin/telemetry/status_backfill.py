@@ -87,7 +87,7 @@ class StatusBackfill:
     async def _add_readings(self, table: TelemetryTable, reports: RecordArray, previous_counts: dict[int, int]) -> None:
         layout, cut, previous_cut = table.layout, self._replica.get_cut(), encode_cut(None, previous_counts)
         start_us, end_us = int(reports["created_at_us"].min()) - STATUS_LOOKBACK_US, self._complete_from_us
-        is_cancelled = False
+        is_cancelled, scanned = False, TelemetryTable(layout, self._areas, MAX_EVENT_TIME_US)
 
         def scan_previous_cut(min_us: int, max_us: int, areas: Sequence[int]) -> Iterator[Entry]:
             return self._replica.scan_entries(min_us, max_us, previous_cut, areas, skips_deleted=True)
@@ -98,13 +98,18 @@ class StatusBackfill:
                 scan_previous_cut(newest_us - STATUS_LOOKBACK_US, max_us, areas),
                 self._replica.scan_entries(min_us, max_us, cut, areas, True, previous_counts),
             )
-            return itertools.takewhile(lambda _: not is_cancelled, entries)
+            for entry in itertools.takewhile(lambda _: not is_cancelled, entries):
+                scanned.add_entry(layout.translator.translate_payload(entry.payload))
+                yield entry
 
         try:
             while True:
                 try:
                     arguments = layout, scan_unevaluated, reports, start_us, end_us
-                    return table.add_readings(await asyncio.to_thread(_read_statuses, *arguments))
+                    table.add_readings(await asyncio.to_thread(_read_statuses, *arguments))
+                    times_us = table.arrays.gateway_event_time_us  # For the review of late flows.
+                    np.maximum(times_us, scanned.arrays.gateway_event_time_us, out=times_us)
+                    return
                 except (OSError, DataDeletedError, UnavailableError) as error:
                     logger.warning("status_backfill_failed", error=str(error))
                     await asyncio.sleep(RETRY_DELAY_S)

@@ -6,12 +6,13 @@ import numpy as np
 
 from gridtwin.arrays import IndexArray, Int64Array, RecordArray
 from gridtwin.errors import UnavailableError
-from gridtwin.model.frame import BREAKER_EVIDENCE_DTYPE, EXCLUDED_DTYPE, NO_AGE_US, QUANTITY_DTYPE, Evidence, Frame
+from gridtwin.model.frame import BREAKER_EVIDENCE_DTYPE, EXCLUDED_DTYPE, NO_AGE_US, QUANTITY_DTYPE, Frame
 from gridtwin.model.sensors import Quality, Readings
 from gridtwin.protocol.batch import HEADER_SIZE
 from gridtwin.telemetry import apply, noise, voting
 from gridtwin.telemetry.columns import FrameColumns, split_frames
-from gridtwin.telemetry.evidence import collect_evidence, find_contradicting_readings
+from gridtwin.telemetry.crew_reports import CrewReports
+from gridtwin.telemetry.evidence import collect_evidence
 from gridtwin.telemetry.layout import INTERVAL_COUNT, TableLayout
 from gridtwin.telemetry.overrides import SUPPRESSION, OverrideIndex, decode_override, is_override
 
@@ -34,6 +35,7 @@ class TelemetryTable:
         self.intervals: Int64Array = np.zeros((gateway_count, INTERVAL_COUNT, 2), np.int64)
         """For each gateway, the newest disjoint intervals (from, until] that it reported, newest first."""
         self.arrays = layout.create_arrays()
+        self.crew_reports = CrewReports(layout, self.arrays, self.intervals, self.overrides)
         self._is_area_included = np.zeros(area_count, np.bool_)
         self._is_area_included[list(areas)] = True
         self.area_has_future = np.zeros(area_count, np.bool_)
@@ -51,7 +53,8 @@ class TelemetryTable:
     def add_entry(self, payload: bytes) -> None:
         """Add the payload of a LIVE or REPLAY entry, which a log node has validated."""
         if is_override(payload):
-            self.overrides.add_override(decode_override(payload))
+            self.crew_reports.add_statuses(override := decode_override(payload))
+            self.overrides.add_override(override)
             return
         required_count = self._pending_count + len(payload) // HEADER_SIZE
         if required_count > len(self._pending):
@@ -117,6 +120,7 @@ class TelemetryTable:
         return FrameColumns(quantities, breakers, excluded, gateway_age_us.astype(np.int32), row_ends)
 
     def _apply_pending(self, exact_areas: IndexArray) -> None:
+        self.crew_reports.apply_pending(self.area_as_of_us)
         is_area_exact = np.zeros(len(self.area_as_of_us), np.bool_)
         is_area_exact[exact_areas] = True
         self._pending_count, self._first_payload_number = apply.apply_pending(
@@ -174,51 +178,8 @@ class TelemetryTable:
             breakers,
         )
         if len(overrides):
-            self._apply_crew_reports(breakers, areas, as_of_us, overrides)
+            self.crew_reports.apply_reports(breakers, areas, as_of_us, overrides)
         return breakers
-
-    def _apply_crew_reports(
-        self, breakers: RecordArray, areas: IndexArray, as_of_us: int, overrides: RecordArray
-    ) -> None:
-        layout = self.layout
-        is_overruled = (overrides["overruled_at_us"] > 0) & (overrides["overruled_at_us"] <= as_of_us)
-        reports = overrides[(overrides["position"] >= 0) & ~is_overruled]
-        report_areas = layout.gateway_area[layout.sensor_gateway[reports["sensor_index"]]]
-        is_requested = np.isin(report_areas, areas)
-        reports, report_areas = reports[is_requested], report_areas[is_requested]
-        row_ends = np.cumsum(layout.breaker_start[areas + 1] - layout.breaker_start[areas])
-        rows = row_ends[np.searchsorted(areas, report_areas)] - layout.breaker_start[report_areas + 1]
-        breaker_indices = layout.system.sensor_target_index[reports["sensor_index"]].astype(np.int64)
-        rows += breaker_indices
-        is_fresh = breakers["evidence"][rows] == Evidence.FRESH
-        is_different = breakers["position"][rows] != reports["position"]
-        breakers["override_position"][rows] = reports["position"]
-        suppressed = overrides["sensor_index"][overrides["position"] == SUPPRESSION]
-        groups = layout.breaker_groups
-        is_suppressed = np.zeros(len(groups.members), np.bool_)
-        is_suppressed[layout.status_index[suppressed[layout.is_breaker[suppressed]]]] = True
-        # A reading counts also if it was fresh in no version, because it arrived late or versions had stopped.
-        times_us, is_settled = np.zeros((len(reports), 2), np.int64), np.zeros(len(reports), np.bool_)
-        find_contradicting_readings(
-            self.arrays, groups.start, groups.members, breaker_indices, reports, is_suppressed, times_us, is_settled
-        )
-        is_contradicted = (times_us[:, 0] > 0) & ~is_fresh
-        is_contradicted &= ~np.isin(breakers["evidence"][rows], (Evidence.CONFLICT, Evidence.CHATTER))
-        is_marked = (reports["disputed_at_us"] > 0) & (reports["disputed_at_us"] <= as_of_us)
-        # As for a fresh status, the conflict makes the worker log a mark, which outlasts the reading.
-        needs_mark = is_contradicted & (~is_marked | (times_us[:, 1] > 0))
-        breakers["evidence"][rows[(is_fresh & is_different) | needs_mark]] = Evidence.CONFLICT
-        ages_us = np.where(times_us > 0, np.minimum(as_of_us - times_us, NO_AGE_US - 1), NO_AGE_US)
-        breakers["evidence_age_us"][rows[needs_mark]] = ages_us[needs_mark, 0]
-        needs_change_age = needs_mark | (is_fresh & is_different & (breakers["change_age_us"][rows] == NO_AGE_US))
-        breakers["change_age_us"][rows[needs_change_age]] = ages_us[needs_change_age, 1]
-        # Silence does not settle a dispute. A mark names no sensor, so a suppression must cover all of them.
-        is_applied = ~is_fresh & ~is_contradicted & (~is_marked | is_settled)
-        breakers["change_age_us"][rows[is_applied & is_different]] = NO_AGE_US
-        rows, reports = rows[is_applied], reports[is_applied]
-        breakers["position"][rows] = reports["position"]
-        breakers["evidence"][rows] = Evidence.OVERRIDE
-        breakers["evidence_age_us"][rows] = np.minimum(as_of_us - reports["created_at_us"], NO_AGE_US)
 
 
 def _count_rows(start: IndexArray, areas: IndexArray) -> int:

@@ -9,10 +9,9 @@ from gridtwin.log.entries import Entry
 from gridtwin.model.sensors import Readings, Sensors
 from gridtwin.model.system import Breakers, Partition, Quantities, System
 from gridtwin.telemetry import translation
-from gridtwin.telemetry.evidence import find_contradicting_readings
+from gridtwin.telemetry.evidence import merge_statuses
 from gridtwin.telemetry.layout import TableLayout
 from gridtwin.telemetry.messages import DigestsRequest, ReadingsRequest
-from gridtwin.telemetry.overrides import OVERRIDE_DTYPE
 from gridtwin.telemetry.scan import compute_digests, read_reading_page
 from gridtwin.telemetry.table import TelemetryTable
 
@@ -24,11 +23,7 @@ def warm_up_kernels() -> None:
     table.add_entry(b"")
     table.add_readings(_create_table(Readings, 0))
     table.build_columns([0], 1)
-    groups, reports, times_us = layout.breaker_groups, np.zeros(0, OVERRIDE_DTYPE), np.zeros((0, 2), np.int64)
-    mask = np.zeros(0, np.bool_)
-    find_contradicting_readings(
-        table.arrays, groups.start, groups.members, np.zeros(0, np.int64), reports, mask, times_us, mask
-    )
+    merge_statuses(table.arrays, np.zeros(0, np.int64), np.zeros((0, 3), np.int64), np.zeros(0, np.bool_))
     entries = [Entry(0, 0, 0, 0, b"")]
     read_reading_page(layout, lambda *_: entries, ReadingsRequest([], 0, 1, 1))
     compute_digests(layout, lambda *_: entries, DigestsRequest([], 0, 1, 1))

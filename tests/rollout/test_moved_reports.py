@@ -1,0 +1,47 @@
+"""The evidence against a crew report follows a gateway that moves."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from gridtwin.cli import model_changes
+from gridtwin.model.sensors import SensorKind
+from gridtwin.model.times import get_system_time_us
+from gridtwin.protocol.batch import create_batches
+from gridtwin.rollout.overrides import OverrideGuard
+from tests.polling import TIMEOUT_S
+from tests.rollout.support import save_model
+from tests.rollout.test_moved_gateways import cluster, create_tied_model, list_sensor_rows  # noqa: F401
+from tests.telemetry.support import CLOSED, OPEN
+
+
+@pytest.mark.parametrize("cluster", [2], indirect=True)
+async def test_a_late_operation_just_before_a_move_overrules_the_report(cluster, small_system, monkeypatch):  # noqa: F811
+    client, gateway, loop = cluster.client, cluster.field.clients[cluster.gateway_id], asyncio.get_running_loop()
+    breaker_id = small_system.sensors.id[list_sensor_rows(small_system, 0, SensorKind.BREAKER)[0]].decode()
+    cluster.field.values.update({name: {} for name in cluster.field.values})
+    await asyncio.sleep(1)
+    await client.report_breaker(breaker_id, "open", reason="seen", duration_s=3600)
+    time_us, prepare_activation = get_system_time_us(), OverrideGuard.prepare_activation
+    await asyncio.sleep(7)
+    sent = asyncio.Event()
+
+    async def send_operation():
+        if not sent.is_set():
+            sent.set()
+            wire_index = np.full(2, gateway.sensor_ids.index(breaker_id))
+            for batch in create_batches(wire_index, time_us + np.array([0, 100_000]), np.array([OPEN, CLOSED])):
+                gateway.submit_encoded(batch.body, batch.base_time_us, 0)
+            await gateway.drain(TIMEOUT_S)
+
+    async def prepare_and_send(guard):
+        await prepare_activation(guard)
+        await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(send_operation(), loop))
+
+    monkeypatch.setattr(OverrideGuard, "prepare_activation", prepare_and_send)
+    path = save_model(create_tied_model(small_system, 0, 1), cluster.tmp_path / "next")
+    await asyncio.to_thread(model_changes.apply_model, cluster.config_path, path)
+    async with asyncio.timeout(TIMEOUT_S):
+        while not (await client.list_overrides())[0].overruled_at:
+            await asyncio.sleep(0.2)
