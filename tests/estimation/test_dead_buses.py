@@ -6,7 +6,14 @@ import pytest
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.model.sensors import Position
 from gridtwin.model.state import Label
-from tests.estimation.timeline import FEEDER_ID, Timeline, create_ring_system, list_points
+from tests.estimation.timeline import (
+    FEEDER_ID,
+    TRANSFORMER_ID,
+    Timeline,
+    create_ring_system,
+    list_flow_sensors,
+    list_points,
+)
 
 BUS_2_ENDS = {1: 1, 2: 0, 7: 0}
 """The branches at bus 2, each with its side there."""
@@ -65,6 +72,39 @@ def test_a_restarted_gateway_with_zeros_and_open_statuses_is_still_distrusted(ha
 
 
 SUBSTATION = (3, 7, 8)
+
+
+def assert_opening_is_observed(timeline, state, branch_id):
+    assert timeline.list_errors(timeline.time_s, state) == timeline.list_rejected_sensors(state) == []
+    assert (state.energized["label"] != Label.UNKNOWN).all()
+    assert state.breakers["label"][timeline.find_breaker(branch_id, 0)] == Label.OBSERVED
+
+
+def open_inside_substation(branch_id, sides, area_count, omitted=()):
+    timeline = Timeline(create_ring_system(area_count, substation=SUBSTATION, omitted=omitted))
+    timeline.has_zero_clamp = True
+    timeline.advance(1)
+    timeline.switch_branch(branch_id, False, sides)
+    return timeline
+
+
+@pytest.mark.parametrize("area_count", [1, 3])
+@pytest.mark.parametrize("sides", [[0], [0, 1]], ids=str)
+@pytest.mark.parametrize("branch_id", [TRANSFORMER_ID, FEEDER_ID])
+def test_an_opening_inside_a_substation_is_no_failed_gateway(branch_id, sides, area_count):
+    timeline = open_inside_substation(branch_id, sides, area_count)
+    for state in (timeline.advance(1), timeline.advance(14), estimate_last_frames(timeline)):
+        assert_opening_is_observed(timeline, state, branch_id)
+
+
+@pytest.mark.parametrize("area_count", [1, 3])
+@pytest.mark.parametrize("unmetered_ids", [(), (TRANSFORMER_ID,)], ids=str)
+def test_steps_of_the_supply_confirm_an_opening_at_a_bus_with_an_unmetered_load(unmetered_ids, area_count):
+    omitted = ["p3", "q3", *list_flow_sensors(*unmetered_ids)]
+    timeline = open_inside_substation(TRANSFORMER_ID, [0, 1], area_count, omitted)
+    for duration_s in (1, 16, 3):
+        assert_opening_is_observed(timeline, timeline.advance(duration_s), TRANSFORMER_ID)
+        timeline.move_areas()
 
 
 def test_a_substation_that_restarts_reading_by_reading_gives_no_lasting_error():

@@ -7,6 +7,7 @@ from gridtwin.model.state import Label
 from tests.estimation.test_hidden_openings import assert_no_errors_after, trip_with_stuck_statuses
 from tests.estimation.timeline import (
     END_BUSES,
+    GENERATORS,
     LOADS,
     SETTING_POINTS,
     Timeline,
@@ -42,6 +43,69 @@ def test_loads_that_stop_cause_no_conflict_and_no_lasting_doubt(monkeypatch, are
     for duration_s in (6, 10):
         assert (timeline.advance(duration_s).breakers["label"] == Label.OBSERVED).all()
     assert_no_rejections(timeline)
+
+
+@pytest.mark.parametrize(("area_count", "scan_period_s"), [(1, 20), (10, 40)])
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_a_late_voltage_scan_ends_the_doubt_after_a_load_stops(monkeypatch, has_failover, area_count, scan_period_s):
+    monkeypatch.setitem(LOADS, 9, (20, 0))
+    omitted = ["p9", "q9", "p10to", "q10to"]
+    timeline = Timeline(create_ring_system(area_count, scanned_buses=[9], scan_period_s=scan_period_s, omitted=omitted))
+    timeline.advance(3)
+    timeline.change_load(9, -20)
+    timeline.advance(15)
+    if has_failover:
+        timeline.move_areas()
+    assert (timeline.advance(scan_period_s - 15).breakers["label"] == Label.OBSERVED).all()
+
+
+PARALLEL_LINES = [(1, 2), (2, 3), (2, 3), (2, 4)]
+LOOP = [(1, 2), (2, 3), (3, 4), (2, 4)]
+
+
+def create_loop_timeline(end_buses, area_count, omitted=()):
+    """Bus 2 has a load, and supplies that of bus 3 over two paths."""
+    rows = []
+    for bus in (1, 2, 3, 4):
+        rows.append(f"v{bus},g{bus},voltage_pu,{bus},,0.002,periodic,,")
+        rows += [f"{kind}{bus},g{bus},{kind},{bus},,0.4,periodic,," for kind in ("p_injection_mw", "q_injection_mvar")]
+    for branch, buses in enumerate(end_buses, 1):
+        for bus, side in zip(buses, ("from", "to"), strict=True):
+            rows.append(f"cb{branch}{side},g{bus},breaker,{branch},{side},,on_change,,")
+            for kind in ("p_flow_mw", "q_flow_mvar"):
+                rows.append(f"{kind[0]}{branch}{side},g{bus},{kind},{branch},{side},0.4,periodic,,")
+    rows = [row for row in rows if row.partition(",")[0] not in omitted]
+    lines, loads = [(*buses, 0.004, 0.1, 0, 0) for buses in end_buses], {1: (0, 0), 2: (30, 8), 3: (32, 0), 4: (0, 0)}
+    timeline = Timeline(import_tables(loads, GENERATORS[:1], lines, rows, area_count))
+    timeline.advance(4)
+    return timeline
+
+
+def assert_stopped_load_leaves_no_doubt(timeline):
+    timeline.change_load(3, -32)
+    for duration_s in (2, 14):
+        assert (timeline.advance(duration_s).breakers["label"] == Label.OBSERVED).all()
+    assert_no_rejections(timeline)
+
+
+@pytest.mark.parametrize(
+    ("end_buses", "area_count"), [(PARALLEL_LINES, 1), (PARALLEL_LINES, 2), (PARALLEL_LINES, 4), (LOOP, 1), (LOOP, 2)]
+)
+def test_a_load_that_stops_behind_two_paths_rejects_no_status(end_buses, area_count):
+    assert_stopped_load_leaves_no_doubt(create_loop_timeline(end_buses, area_count))
+
+
+@pytest.mark.parametrize("area_count", [1, 4])
+@pytest.mark.parametrize("unmetered_ids", [(), (3,)], ids=str)
+@pytest.mark.parametrize("delay_s", [4, 15])
+def test_a_load_that_stops_later_ends_no_doubt_about_a_tripped_parallel_line(delay_s, unmetered_ids, area_count):
+    timeline = create_loop_timeline(PARALLEL_LINES, area_count, list_flow_sensors(*unmetered_ids))
+    timeline.freeze_sensors("cb2from", "cb2to")
+    timeline.switch_branch(2, False)
+    timeline.advance(delay_s)
+    timeline.change_load(3, -32)
+    timeline.advance(4)
+    assert timeline.list_lasting_errors() == []
 
 
 def test_readings_that_a_guessed_opening_has_advanced_refute_no_status():

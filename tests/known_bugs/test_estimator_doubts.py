@@ -3,19 +3,18 @@
 import numpy as np
 import pytest
 
-from gridtwin.model.state import Label
-from tests.estimation.test_ended_flows import assert_no_rejections
+from tests.estimation.test_ended_flows import (
+    LOOP,
+    assert_no_rejections,
+    assert_stopped_load_leaves_no_doubt,
+    create_loop_timeline,
+)
 from tests.estimation.timeline import LOADS, Timeline, create_ring_system
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="X24: a voltage over 13 s after a load has stopped ends no doubt")
-def test_a_late_voltage_scan_ends_the_doubt_after_a_load_stops(monkeypatch):
-    monkeypatch.setitem(LOADS, 9, (20, 0))
-    omitted = ["p9", "q9", "p10to", "q10to"]
-    timeline = Timeline(create_ring_system(scanned_buses=[9], scan_period_s=20, omitted=omitted))
-    timeline.advance(3)
-    timeline.change_load(9, -20)
-    assert (timeline.advance(20).breakers["label"] == Label.OBSERVED).all()
+@pytest.mark.xfail(raises=AssertionError, reason="X32: no area sees a whole idle loop through three areas")
+def test_a_load_that_stops_in_a_loop_through_three_areas_leaves_no_doubt():
+    assert_stopped_load_leaves_no_doubt(create_loop_timeline(LOOP, 4))
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="H9: staggered scans after a load step reject correct analog sensors")

@@ -23,7 +23,7 @@ from gridtwin.estimation.measurements.frames import normalize_frame
 from gridtwin.estimation.measurements.inferred_flows import record_inferred_flows
 from gridtwin.estimation.measurements.setting_changes import SettingChanges
 from gridtwin.estimation.measurements.settings import ReportedSettings
-from gridtwin.estimation.network import breakers, cuts, islands, layout, physics, reports, ties
+from gridtwin.estimation.network import breakers, cuts, islands, layout, physics, reports, supply_steps, ties
 from gridtwin.estimation.network.layout import Structure
 from gridtwin.estimation.network.operations import OperationHistory
 from gridtwin.estimation.network.snapshot import TableSnapshot
@@ -254,6 +254,7 @@ class Area:
             expire_silent_gateways(tables, frame.gateway_age_us)
         self._operations.restore_change_ages(as_of_us)
         reports.void_doubted_reports(tables, frame.breakers, as_of_us, self._is_cold)
+        has_returned |= supply_steps.confirm_openings(tables, as_of_us) and self.explainer.has_distrusted_gateways
         cuts.void_possible_cuts(tables, tie_table, self._is_cold)
         steps.discount_hidden_steps(tables, tie_table, max(elapsed_us, 0))
         discount_expired_gateways(tables, frame.gateway_age_us)

@@ -17,7 +17,8 @@ from gridtwin.estimation.measurements.failures import FailureDetector
 from gridtwin.estimation.measurements.setting_changes import CHANGE_HISTORY_DTYPE, SettingChanges
 from gridtwin.estimation.network.layout import CLOSED, OPEN, UNREPORTED, Tables
 from gridtwin.estimation.network.operations import OperationHistory
-from gridtwin.estimation.network.reports import has_dropped
+from gridtwin.estimation.network.reports import DOUBTED_DROP_MEMORY_US, has_dropped
+from gridtwin.estimation.network.supply_steps import is_opening_confirmed
 from gridtwin.estimation.parameters import MAX_CONFIRMATION_DELAY_US, STEP_MEMORY_US
 from gridtwin.model.catalog import get_sensor_keys, list_element_keys
 from gridtwin.model.sensors import SensorKind
@@ -123,13 +124,16 @@ def _select_records(
         is_default &= not (end.is_doubted or end.is_refuted or end.may_be_cut or past.changed_at_us > 0)
         is_default &= tables.branches[ends[index] // 2].plausible == 0 or end.report == UNREPORTED
         rows[count] = index
-        count += not is_default or as_of_us - end.confirmed_at_us < STEP_MEMORY_US
+        count += not is_default or as_of_us - end.confirmed_at_us < STEP_MEMORY_US or is_opening_confirmed(end)
     breaker_count = count
     for index in range(len(quantity_map)):
         target = quantity_map[index]
         is_listed = tables.facts[target.row].is_transformed or has_failed[target.gateway]
         if 2 * tables.flow_start <= target.row < 2 * tables.current_start and target.row % 2 == 0:
-            is_listed |= has_dropped(tables, target.row // 2 - tables.flow_start, as_of_us - STEP_MEMORY_US)
+            end_index = target.row // 2 - tables.flow_start
+            is_doubted = tables.ends[end_index].is_doubted or tables.ends[end_index ^ 1].is_doubted
+            memory_us = DOUBTED_DROP_MEMORY_US if is_doubted else STEP_MEMORY_US
+            is_listed |= has_dropped(tables, end_index, as_of_us - memory_us)
         rows[count] = index
         count += is_listed
     return breaker_count, count, has_report

@@ -41,10 +41,11 @@ def find_idle_buses(region: Region, evidence: Evidence, is_live: BoolArray, is_j
     return np.asarray(np.bincount(parts, ~is_idle)[parts] == 0)
 
 
-def find_expected_zeros(region: Region, evidence: Evidence, suspects: Int64Array) -> BoolArray:
+def find_expected_zeros(region: Region, evidence: Evidence, suspects: Int64Array, is_confirmed: BoolArray) -> BoolArray:
     """Return the reading elements that must be zero, by the evidence of other gateways than `suspects`.
 
-    They are on a branch that these gateways show open, or at a bus that only such branches could supply.
+    They are on a branch that these gateways show open, or whose reported opening `is_confirmed`, or at a bus that only
+    such branches could supply.
     """
     readings, ends, bus_count, paired_count = (
         evidence.readings,
@@ -60,7 +61,7 @@ def find_expected_zeros(region: Region, evidence: Evidence, suspects: Int64Array
     is_reported = (ends["report"][:paired_count] == OPEN).reshape(-1, 2)
     is_independent = ~np.isin(ends["gateway"][:paired_count], suspects).reshape(-1, 2)
     is_open = (is_reported & is_independent).any(axis=1)
-    is_open |= is_reported.any(axis=1) & is_unloaded.reshape(-1, 2).any(axis=1)
+    is_open |= is_reported.any(axis=1) & (is_unloaded.reshape(-1, 2).any(axis=1) | is_confirmed)
     opening_age_us = ends["change_age_us"][:paired_count][is_open.repeat(2)].min(initial=NO_AGE_US)
     variances = np.where(readings["age_us"] < opening_age_us, readings["variance"], np.inf)
     is_live = find_live_readings(region, readings["value"], variances.astype(np.float64))

@@ -75,6 +75,7 @@ END_DTYPE = np.dtype(
         ("may_have_opened", "?"),  # The area's doubt or an event of `alignment` says so, and no status does.
         ("is_aligned", "?"),  # `alignment` has accounted for what its operation did to the energized buses.
         ("has_unknown_tap", "?"),
+        ("is_opening_confirmed", "?"),  # The flows that supplied its branch have stepped. Padding in 0.3.0.
     ],
     align=True,
 )

@@ -12,6 +12,7 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, FloatArray, Int64Array
 from gridtwin.estimation import parameters
+from gridtwin.estimation.explanations.balances import check_balances
 from gridtwin.estimation.explanations.changes import Changes
 from gridtwin.estimation.explanations.energization import find_expected_zeros
 from gridtwin.estimation.explanations.equations import ANY_END_OPEN, ANY_POSITION, CLOSED_BRANCH
@@ -134,12 +135,24 @@ class Hypotheses:
         has_failed |= (np.bincount(gateways, readings["is_discordant"]) > 0) & ~(is_static & has_repeats)
         if (suspects := np.flatnonzero(has_failed & (zero_counts > 0))).size:
             # The meters of a de-energized bus or an open branch may clamp to 0.
-            is_expected = find_expected_zeros(self.region, self.evidence, suspects)[:, None].repeat(2, axis=1)
+            is_expected = self._find_expected_zeros(suspects, bool(is_static))
             is_odd = np.where(readings["is_zero"], ~is_expected[is_present], readings["is_repeated"] & ~is_static)
             has_failed[suspects] = np.bincount(gateways, is_odd)[suspects] > 0
         is_marked = (2 * np.bincount(gateways, readings["is_zero"] | readings["is_repeated"]) > counts) & (counts > 1)
         is_marked |= has_zero_voltage & (zero_counts > 1)
         return np.flatnonzero(has_failed).tolist(), np.flatnonzero(is_marked).tolist()
+
+    def _find_expected_zeros(self, suspects: Int64Array, is_static: bool) -> BoolArray:
+        """Return the readings that must be zero, by other evidence than the zeros and the statuses of `suspects`."""
+        readings, is_confirmed = self.evidence.readings, self.branch_ends["is_opening_confirmed"].any(axis=1)
+        is_expected = find_expected_zeros(self.region, self.evidence, suspects, np.asarray(is_confirmed))[:, None]
+        is_own = np.isin(self.gateways, suspects) & np.isfinite(readings["variance"])
+        is_suspect = is_own & (readings["is_zero"] | (readings["is_repeated"] & (not is_static)))
+        # A gateway without any other reading may have restarted, so it needs another gateway as a witness.
+        if not np.isin(self.gateways[is_suspect & ~is_expected], self.gateways[is_own & ~is_suspect]).any():
+            return is_expected.repeat(2, axis=1)
+        is_balanced, is_zero = check_balances(self._scorer, self.create_assumptions(frozenset()), is_suspect)
+        return is_zero | find_expected_zeros(self.region, self.evidence, suspects, is_confirmed | is_balanced)[:, None]
 
     @cached_property
     def evident_failures(self) -> Explanation:

@@ -54,11 +54,13 @@ from gridtwin.estimation.parameters import (
     TRANSIENT_REFRESH_US,
 )
 from gridtwin.model.frame import NO_AGE_US, Evidence, QuantityFlag
-from gridtwin.model.sensors import MAX_READING_AGE_US
+from gridtwin.model.sensors import MAX_READING_AGE_US, MAX_SCAN_PERIOD_S
 
+DOUBTED_DROP_MEMORY_US = round(1e6 * MAX_SCAN_PERIOD_S) + STEP_MEMORY_US
+"""For this long after a flow has ended, the next scan of a voltage can show that an injection has stopped."""
 _SCANNED = int(QuantityFlag.SCANNED)
-_REACHES_LATER_FLOW = 1
-"""Accompanies the TIE_DROP_FLAGS of `_trace_drop`, within one area."""
+_REACHES_LATER_FLOW, _REACHES_OTHER_BUS = 1, 2
+"""They accompany the TIE_DROP_FLAGS of `_trace_drop`, within one area."""
 _OUTDATED = int(Evidence.EXPIRED), int(Evidence.SEQUENCE_GAP)
 
 
@@ -108,12 +110,37 @@ def _get_closing_time(ends: RecordArray, index: int, as_of_us: int) -> int:
     return time_us
 
 
+@compile_helper
+def _get_earliest_step_time(fact: RecordArray) -> int:
+    return widen_integer(fact["step_start_us"] if fact["flags"] & _SCANNED else fact["step_time_us"]) - EVENT_SPREAD_US
+
+
+@compile_helper
+def _has_inferred_flow(tables: Tables, index: int) -> bool:
+    """Return whether the facts of branch `index` are those of `record_inferred_flows`."""
+    row_index = 2 * (tables.flow_start + 2 * index + (not tables.ends[2 * index].is_own))
+    return bool(tables.facts[row_index].is_present and tables.history[row_index].gateway < 0)
+
+
+@compile_helper
+def _may_have_taken_flow(tables: Tables, index: int, dropped_index: int, dropped_at_us: int) -> bool:
+    """Return whether the flow of branch `dropped_index` may have moved to branch `index`, which `_is_idle`."""
+    has_evidence = False
+    for end_index in (2 * index, 2 * index + 1):
+        fact = tables.facts[2 * (tables.flow_start + end_index)]
+        if has_dropped(tables, end_index, dropped_at_us) and _get_earliest_step_time(fact) > dropped_at_us:
+            return True
+        has_evidence |= fact.is_present and not is_refuted(fact.value, fact.variance, 0.0)
+    # The inferred flows of parallel branches follow a measured one, whichever of them is open.
+    return not has_evidence or _has_inferred_flow(tables, index) > _has_inferred_flow(tables, dropped_index)
+
+
 @compile_allocating_helper
 def _trace_drop(tables: Tables, index: int, bus_index: int, as_of_us: int) -> int:
     """Return flags for what the idle branches beyond `bus_index` lead to, after the flow at end `index` has ended."""
     ends, fact = tables.ends, tables.facts[2 * (tables.flow_start + index)]
-    since_us = (fact.step_start_us if fact.flags & _SCANNED else fact.step_time_us) - EVENT_SPREAD_US
-    dropped_at_us = fact.step_time_us
+    since_us, dropped_at_us = _get_earliest_step_time(fact), fact.step_time_us
+    other_bus = ends[index].bus + ends[index].far_bus - bus_index
     if has_dropped(tables, index ^ 1, since_us):
         dropped_at_us = min(dropped_at_us, tables.facts[2 * (tables.flow_start + (index ^ 1))].step_time_us)
     is_reached, is_growing, flags = np.zeros(len(tables.buses), np.bool_), True, TIE_REACHES_NO_FLOW
@@ -132,6 +159,10 @@ def _trace_drop(tables: Tables, index: int, bus_index: int, as_of_us: int) -> in
                 return TIE_REACHES_OPERATION
             if OPEN not in (end.report, far_end.report):
                 is_idle, remote = _is_idle(tables, other // 2), other ^ 1 if end.is_own else other
+                is_loop = is_idle and far_end.bus == other_bus
+                if is_loop and not _may_have_taken_flow(tables, other // 2, index // 2, dropped_at_us):
+                    flags |= _REACHES_OTHER_BUS  # What lies beyond that bus is on the branch's other side.
+                    continue
                 beyond = TIE_REACHES_NO_FLOW * is_idle
                 if end.tie_slot >= 0:
                     beyond = widen_integer(ends[remote].drop_flags) * (
@@ -148,14 +179,18 @@ def _trace_drop(tables: Tables, index: int, bus_index: int, as_of_us: int) -> in
 
 
 @compile_helper
+def _has_injection_ended(flags: int) -> bool:
+    return flags & TIE_REACHES_NO_FLOW != 0 and flags & TIE_REACHES_LIVE_BUS != 0
+
+
+@compile_helper
 def _is_drop_explained(flags: int) -> bool:
     """Return whether idle branches with these `flags` explain why a flow has ended.
 
     They do if they lead to a simultaneous opening, which may be beyond a tie, to a later closing, or only to buses that
     have a generator or are still live: then an injection has ended.
     """
-    has_injection_ended = flags & TIE_REACHES_NO_FLOW != 0 and flags & TIE_REACHES_LIVE_BUS != 0
-    return has_injection_ended or flags & TIE_REACHES_OPERATION != 0
+    return _has_injection_ended(flags) or flags & TIE_REACHES_OPERATION != 0
 
 
 @compile_helper
@@ -189,18 +224,19 @@ def _may_be_stuck(tables: Tables, index: int, as_of_us: int) -> bool:
     if far_end.report == UNREPORTED and _has_opened_unreported(tables.branches[index // 2], far_end):
         return True
     since_us = max(as_of_us - STEP_MEMORY_US, end.confirmed_at_us, _get_closing_time(tables.ends, index, as_of_us))
+    is_recent = has_dropped(tables, index, since_us) or has_dropped(tables, index ^ 1, since_us)
+    if end.is_doubted and not is_recent and not end.is_between_flows and far_end.opened_at_us == 0:
+        since_us = max(as_of_us - DOUBTED_DROP_MEMORY_US, end.confirmed_at_us)
     near = index if has_dropped(tables, index, since_us) else index ^ 1
     if not has_dropped(tables, near, since_us):
         return bool(end.is_doubted)
     # What explains a drop may be reported after it, so this is decided again for as long as the step is remembered.
-    flags = _trace_drop(tables, near, widen_integer(end.bus), as_of_us)
+    flags, tie_flags = _trace_drop(tables, near, widen_integer(end.bus), as_of_us), widen_integer(far_end.drop_flags)
     far_flags = _trace_drop(tables, near, widen_integer(end.far_bus), as_of_us)
-    end.is_between_flows = flags & far_flags & _REACHES_LATER_FLOW != 0
-    return not (
-        _is_drop_explained(flags)
-        or _is_drop_explained(far_flags)
-        or _is_drop_explained(widen_integer(far_end.drop_flags))
-    )
+    if not is_recent:  # No operation is reported this late, but a voltage may be.
+        return not (_has_injection_ended(flags) or _has_injection_ended(far_flags) or _has_injection_ended(tie_flags))
+    end.is_between_flows = flags & far_flags & _REACHES_LATER_FLOW != 0 and flags & _REACHES_OTHER_BUS == 0
+    return not (_is_drop_explained(flags) or _is_drop_explained(far_flags) or _is_drop_explained(tie_flags))
 
 
 @compile_helper
@@ -245,7 +281,7 @@ def void_doubted_reports(tables: Tables, breakers: RecordArray, as_of_us: int, i
         is_explained = end.report == CLOSED and not _was_last_reported_closed(ends[index ^ 1])
         end.is_inferred_open &= accepted != BOTH_CLOSED and not is_explained
         if end.tie_slot >= 0 and end.is_own:
-            since_us, end.drop_flags = as_of_us - TIE_DROP_MEMORY_US, 0
+            since_us, end.drop_flags = as_of_us - (DOUBTED_DROP_MEMORY_US if end.is_doubted else TIE_DROP_MEMORY_US), 0
             near = index if has_dropped(tables, index, since_us) else index ^ 1
             if has_dropped(tables, near, since_us):
                 end.drop_flags = _trace_drop(tables, near, widen_integer(end.bus), as_of_us) & TIE_DROP_FLAGS
@@ -269,6 +305,7 @@ def check_doubted_reports(tables: Tables, structure: Structure, as_of_us: int) -
     """After the last solve, compare the angles at the ends of each doubted branch whose flow has ended.
 
     An opening leaves at least the angle difference that the flow caused, and a closed branch without flow has none.
+    A difference that has shown an opening may end with the load, which closes no breaker.
     """
     for element in range(tables.link_start, structure.element_count):
         index = structure.variable_slot[element - tables.link_start] - len(tables.buses)
@@ -280,7 +317,9 @@ def check_doubted_reports(tables: Tables, structure: Structure, as_of_us: int) -
         drop = abs(branch.impedance) * max(tables.facts[first_row].step_size, tables.facts[first_row + 2].step_size)
         if is_refuted(tables.estimates[2 * element], variance, 0.0):
             branch.accepted &= ALL_HYPOTHESES - BOTH_CLOSED
-        elif is_refuted(drop - abs(tables.estimates[2 * element]), link.variance + link.excess, 0.0):
+        elif not end.is_inferred_open and is_refuted(
+            drop - abs(tables.estimates[2 * element]), link.variance + link.excess, 0.0
+        ):
             end.is_doubted, end.confirmed_at_us = False, as_of_us
 
 
