@@ -143,3 +143,20 @@ async def test_a_backup_keeps_both_branches_of_the_only_rolled_back_trail(nodes,
         trails = await run._copy_audit_files(trails)
     assert set(list_record_ids(backup, trails)) == set(f"abcd{new_ids}")
     assert len(trails) == 2
+
+
+async def test_a_record_with_a_flipped_bit_is_read_from_another_copy(nodes):
+    for index in (0, 1):
+        nodes.start_node(index)
+    await nodes.append_records(0, "a")
+    expected = await nodes.logs[0].read(10)
+    data = (path := nodes.directory / "api-0" / "audit.jsonl").read_bytes()
+    await nodes.wait_for_local_records(1, ["a"])
+    for offset in range(len(data)):
+        path.write_bytes(data[:offset] + bytes([data[offset] ^ 1]) + data[offset + 1 :])
+        assert nodes.logs[0]._trails.own_files.read_records(ReadAuditRecords(10)) in ([], expected)
+    path.write_bytes(data.replace(b'"ada"', b'"aea"'))
+    async with asyncio.timeout(TIMEOUT_S):
+        while not (records := await nodes.logs[0].read(10)):
+            await asyncio.sleep(0.02)
+    assert records == expected

@@ -33,6 +33,7 @@ from gridtwin.errors import (
     NotFoundError,
     UnavailableError,
 )
+from gridtwin.log.blobs import BlobRef
 from gridtwin.log.catalog import MAX_TIME_US, Catalog
 from gridtwin.log.object_stores import DirectoryObjectStore
 from gridtwin.log.segment import Deletion, Segment, SegmentSummary
@@ -45,7 +46,7 @@ from gridtwin.runtime.config_file import load_config
 from gridtwin.verification.model_edits import EditedModel
 from gridtwin.versions.answers import AnswerStore, _hash_key
 from gridtwin.versions.checked_store import get_unchecked_store
-from gridtwin.versions.manifest import HEAD_KEY, Head, decode_record
+from gridtwin.versions.manifest import HEAD_KEY, Activation, Head, decode_record
 from tests.alarms.test_cluster import wait_for_alarm
 from tests.archive.support import NAMES, create_client_context
 from tests.cluster.test_commands import run_command
@@ -478,3 +479,24 @@ def test_a_backup_is_repeated_if_retention_deletes_a_blob_of_its_metadata(runnin
     assert result.state.version > manifests[0].version
     assert backup.find_complete_snapshot(result.number - 1) is None
     restore_cluster(backup, tmp_path / "cluster", RestoreOptions(archive="none"), print)
+
+
+def test_a_backup_is_repeated_if_the_model_changes_before_its_entries_are_counted(
+    running_cluster, tmp_path, monkeypatch
+):
+    read_metadata, manifests = create.BackupRun._read_metadata, []
+
+    async def read_metadata_of_earlier_model(run):
+        seed, manifest = await read_metadata(run)
+        earlier = replace(manifest, version=0, activation=Activation(model_hash, 0, 0, BlobRef(0, 0, 0, 0)))
+        manifests.append(manifest if manifests else earlier)
+        return seed, manifests[-1]
+
+    monkeypatch.setattr(create.BackupRun, "_read_metadata", read_metadata_of_earlier_model)
+    config, backup = running_cluster.config, Backup(str(tmp_path / "backup"), None)
+    model_hash = create.read_content_hash(Path(config.model_path))
+    result = run_operation(
+        config,
+        lambda cluster: create.BackupRun(create_context(cluster), running_cluster.config_path, backup, print).run(),
+    )
+    assert result.state.version == manifests[-1].version > 0

@@ -11,7 +11,8 @@ from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 import msgspec
-from xxhash import xxh3_64_intdigest
+import structlog
+from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
 from gridtwin.errors import UnavailableError
 from gridtwin.log.object_stores import VerifiedObjects
@@ -23,7 +24,10 @@ MAX_FILE_BYTES = 4 * 2**20
 MAX_LISTED_REFUSAL_COUNT = 20
 """For each person. Refusals do not count towards a query's limit, so that they displace no other record."""
 
+_CHECKSUM_KEY = b',"checksum":'
 _decoder = msgspec.json.Decoder(AuditRecord)
+
+logger = structlog.get_logger()
 
 
 class AuditQuery(msgspec.Struct):
@@ -92,7 +96,7 @@ class AuditFiles:
 
     def append_record(self, record: AuditRecord) -> None:
         # The leading newline separates this record from a line that a crash left incomplete.
-        line = b"\n" + msgspec.json.encode(record)
+        line = b"\n" + _append_checksum(msgspec.json.encode(record).removesuffix(b"}"))
         with self._lock:
             if self._path.exists() and self._path.stat().st_size >= MAX_FILE_BYTES:
                 self._path.rename(self.get_path(self._get_next_number()))
@@ -179,7 +183,7 @@ class AuditFiles:
     def archive_file(self, number: int, objects: VerifiedObjects) -> None:
         data = self.get_path(number).read_bytes()
         objects.write_bytes(self._get_key(number, checksum := xxh3_64_intdigest(data)), data)
-        # Records have no checksums, so only a second read shows that the first was wrong.
+        # Records of 0.3.0 have no checksums, so only a second read shows that the first was wrong.
         require_file_checksum(self.get_path(number), checksum)
         write_file_atomically(self._path.with_suffix(f".{number:06d}.{checksum:016x}.archived"))
         self.get_path(number).unlink()
@@ -215,8 +219,18 @@ class AuditFiles:
             yield list(_decode_backwards(self.read_file(number)))
 
 
+def _append_checksum(fields: bytes) -> bytes:
+    """`fields` is a JSON object without its closing brace."""
+    return b'%s%s"%s"}' % (fields, _CHECKSUM_KEY, xxh3_64_hexdigest(fields).encode())
+
+
 def _decode_backwards(data: bytes) -> Iterator[AuditRecord]:
+    """A damaged record is omitted, so that a query takes it from another copy."""
     for line in reversed(data.split(b"\n")):
+        fields, key, _ = line.rpartition(_CHECKSUM_KEY)
+        if key and line != _append_checksum(fields):
+            logger.error("audit_record_damaged", line=repr(line[:200]))
+            continue
         try:
             yield _decoder.decode(line)
         except (msgspec.DecodeError, UnicodeDecodeError):

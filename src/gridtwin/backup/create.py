@@ -84,10 +84,13 @@ class BackupRun:
         for _ in range(MAX_PASS_COUNT):
             if (state := await self._copy_cluster()) is not None:
                 return BackupResult(self._number, state, self._copied_bytes)
-        raise UnavailableError("retention deletes data before it is copied; repeat the backup, or raise retention_s")
+        raise UnavailableError(
+            "the model keeps changing, or retention deletes data before it is copied; "
+            "repeat the backup, or raise retention_s"
+        )
 
     async def _copy_cluster(self) -> ClusterState | None:
-        """Return None if retention has meanwhile deleted a blob that the metadata of this pass needs."""
+        """Return None if the metadata of this pass has an earlier model than the log, or needs an expired blob."""
         context, backup = self._context, self._backup
         self._expired_segments.clear()
         await self._store_alarm_list()
@@ -95,7 +98,10 @@ class BackupRun:
         required_blobs = await self._list_required_blobs(seed)
         member_names = {item.shard: item.names for item in await fetch_changed_memberships(context.metadata)}
         entry_counts = await self._fetch_entry_counts()
-        logged_version = decode_record((await self._read_head())[0], Head).get_newest_version()
+        later_head, later_manifest = await self._read_head()
+        if later_manifest.activation != manifest.activation:
+            return None  # Another successor of the restored model would take the new sensors' readings for its own.
+        logged_version = decode_record(later_head, Head).get_newest_version()
         previous_state = await asyncio.to_thread(self._open_backup, manifest)
         semaphore = asyncio.Semaphore(MAX_CONCURRENT_SHARD_COUNT)
 

@@ -5,8 +5,11 @@ as does the index of stored answers.
 """
 
 import asyncio
+import time
+from collections.abc import Iterable
 from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 from xxhash import xxh3_64_digest
@@ -14,14 +17,15 @@ from xxhash import xxh3_64_digest
 from gridtwin.alarms.store import HEAD_KEY as ALARM_HEAD_KEY
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.log.blobs import SUMMARY_TIMEOUT_S, BlobRef, GetBlob, GetShardSummary, ShardSummary
-from gridtwin.log.membership import fetch_membership, store_membership
+from gridtwin.log.export import GetEntryCounts
+from gridtwin.log.membership import GetKnownMembership, Membership, fetch_membership, store_membership
 from gridtwin.metadata.store import MetadataStore
 from gridtwin.protocol.rpc import RpcClient, RpcPool, call_hedged
 from gridtwin.runtime.clock import ClusterClock
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.runtime.credentials import PUBLIC_ROLES, CredentialRecord, CredentialRegistry, GetCredentialRecords
 from gridtwin.runtime.files import write_file_atomically
-from gridtwin.versions.answers import BUCKET_PREFIX, count_bucket_entries
+from gridtwin.versions.answers import BUCKET_PREFIX, count_bucket_entries, list_bucket_blobs
 from gridtwin.versions.checked_store import get_unchecked_store, require_current_store
 from gridtwin.versions.manifest import HEAD_KEY, Head, Manifest, decode_record, encode_record
 from gridtwin.versions.reader import GetNewestManifest
@@ -29,6 +33,10 @@ from gridtwin.versions.reader import GetNewestManifest
 SNAPSHOT_MAGIC = b"gridtwin metadata snapshot 1\n"
 CHECKSUM_BYTES = 8
 NODE_TIMEOUT_S = 5.0
+REJOIN_TIMEOUT_S = 30.0
+REJOIN_POLL_INTERVAL_S = 0.5
+
+Reply = TypeVar("Reply")
 
 
 class Snapshot(msgspec.Struct):
@@ -59,28 +67,26 @@ async def restore_metadata(
 ) -> int:
     """Fill a lost or old `store`, and return the newest version that is left. It may be repeated if it fails."""
     store = get_unchecked_store(store)
-    summaries = await _fetch_summaries(config, peers)
+    # A former spare with an empty disk learns only from the store that it is a member, and its shard may wait for it.
+    memberships = await _collect_replies(config.get_nodes("log"), peers, GetKnownMembership(), list[Membership])
+    has_new_members = await _store_memberships(store, config, memberships)
+    summaries = await _fetch_summaries(config, peers, REJOIN_TIMEOUT_S if has_new_members else 0.0)
     manifest, tag = await _fetch_newest_manifest(summaries)
     if (entry := await store.get(HEAD_KEY)) is not None:
         if decode_record(entry.value, Head).get_newest_version() >= tag:
             raise InvalidInputError("the metadata store has a head that is current; only a lost or old one is restored")
         await store.compare_and_swap(HEAD_KEY, entry.revision, None)
     # A version is shown before its manifest is in the log.
-    for seen in await _fetch_seen_manifests(config, peers):
+    for seen in await _collect_replies(config.get_nodes("api"), peers, GetNewestManifest(), list[Manifest]):
         if seen.history_id == manifest.history_id and seen.ancestors and seen.ancestors[0].version == manifest.version:
             manifest, tag = seen, max(tag, seen.version)
-    for _, summary in summaries:
-        stored, revision = await fetch_membership(store, config, summary.membership.shard)
-        if summary.membership.epoch > stored.epoch:
-            _require_written(await store_membership(store, summary.membership, revision), "a shard's membership")
-    cached_records = await asyncio.gather(
-        *(_fetch_credential_records(node, peers) for node in config.nodes if node.role in PUBLIC_ROLES)
-    )
+    await _store_memberships(store, config, [summary.membership for _, summary in summaries])
+    public_nodes = [node for node in config.nodes if node.role in PUBLIC_ROLES]
+    cached_records = await _collect_replies(public_nodes, peers, GetCredentialRecords(), list[CredentialRecord])
     time_ms = await _fetch_cluster_time_us(config, peers) // 1000
-    await registry.restore_records(
-        store, [item for group in (snapshot.credential_records, *cached_records) for item in group], time_ms
-    )
-    for key, value in (*(await _fetch_answer_buckets(summaries)).items(), *snapshot.answer_buckets.items()):
+    await registry.restore_records(store, [*snapshot.credential_records, *cached_records], time_ms)
+    saved_buckets = snapshot.answer_buckets if await _has_snapshot_blobs(summaries, snapshot) else {}
+    for key, value in (*(await _fetch_answer_buckets(summaries)).items(), *saved_buckets.items()):
         entry = await store.get(key)
         if entry is None or count_bucket_entries(entry.value) < count_bucket_entries(value):
             revision = entry.revision if entry else 0
@@ -113,7 +119,28 @@ def _require_written(is_written: bool, subject: str) -> None:
         raise UnavailableError(f"{subject} was changed during the restore; run only one at a time")
 
 
-async def _fetch_summaries(config: ClusterConfig, peers: RpcPool) -> list[tuple[RpcClient, ShardSummary]]:
+async def _store_memberships(store: MetadataStore, config: ClusterConfig, memberships: list[Membership]) -> bool:
+    """Return True if one of them was newer than the stored one."""
+    is_changed = False
+    for membership in sorted(memberships, key=lambda item: -item.epoch):
+        stored, revision = await fetch_membership(store, config, membership.shard)
+        if membership.epoch > stored.epoch:
+            _require_written(await store_membership(store, membership, revision), "a shard's membership")
+            is_changed = True
+    return is_changed
+
+
+async def _has_snapshot_blobs(summaries: list[tuple[RpcClient, ShardSummary]], snapshot: Snapshot) -> bool:
+    """Return False for a snapshot of a history that an erasure, or a restore from a backup, has abandoned."""
+    blobs = [blob for value in snapshot.answer_buckets.values() for blob in list_bucket_blobs(value)]
+    shards = {blob.shard for blob in blobs} & {summary.membership.shard for _, summary in summaries}
+    counts = {shard: await _call_shard(summaries, shard, GetEntryCounts(shard), dict[int, int]) for shard in shards}
+    return all(blob.index < counts.get(blob.shard, {}).get(blob.stream_id, 0) for blob in blobs)
+
+
+async def _fetch_summaries(
+    config: ClusterConfig, peers: RpcPool, timeout_s: float = 0.0
+) -> list[tuple[RpcClient, ShardSummary]]:
     """Ask every log node, because the configuration names only each shard's initial members."""
 
     async def fetch_summary(client: RpcClient) -> tuple[RpcClient, ShardSummary] | None:
@@ -122,11 +149,16 @@ async def _fetch_summaries(config: ClusterConfig, peers: RpcPool) -> list[tuple[
         except UnavailableError:
             return None
 
-    replies = await asyncio.gather(*(fetch_summary(peers.get(node.rpc_address)) for node in config.get_nodes("log")))
-    summaries = [reply for reply in replies if reply is not None]
-    if missing := set(range(config.total_shard_count)) - {summary.membership.shard for _, summary in summaries}:
-        raise UnavailableError(f"shards {sorted(missing)} have no complete replica; start all of their log nodes")
-    return summaries
+    clients = [peers.get(node.rpc_address) for node in config.get_nodes("log")]
+    deadline_s = time.monotonic() + timeout_s
+    while True:
+        summaries = [reply for reply in await asyncio.gather(*map(fetch_summary, clients)) if reply is not None]
+        missing = set(range(config.total_shard_count)) - {summary.membership.shard for _, summary in summaries}
+        if not missing:
+            return summaries
+        if time.monotonic() >= deadline_s:
+            raise UnavailableError(f"shards {sorted(missing)} have no complete replica; start all of their log nodes")
+        await asyncio.sleep(REJOIN_POLL_INTERVAL_S)
 
 
 async def _fetch_newest_manifest(summaries: list[tuple[RpcClient, ShardSummary]]) -> tuple[Manifest, int]:
@@ -138,14 +170,18 @@ async def _fetch_newest_manifest(summaries: list[tuple[RpcClient, ShardSummary]]
     return decode_record(await _fetch_blob(summaries, newest.ref), Manifest), newest.tag
 
 
-async def _fetch_seen_manifests(config: ClusterConfig, peers: RpcPool) -> list[Manifest]:
-    async def fetch_manifests(node: NodeConfig) -> list[Manifest]:
+async def _collect_replies(
+    nodes: Iterable[NodeConfig], peers: RpcPool, request: msgspec.Struct, reply_type: type[list[Reply]]
+) -> list[Reply]:
+    """Concatenate the replies of those `nodes` that answer."""
+
+    async def fetch_reply(node: NodeConfig) -> list[Reply]:
         try:
-            return await peers.get(node.rpc_address).call(GetNewestManifest(), list[Manifest], NODE_TIMEOUT_S)
+            return await peers.get(node.rpc_address).call(request, reply_type, NODE_TIMEOUT_S)
         except UnavailableError:
             return []
 
-    return [item for group in await asyncio.gather(*map(fetch_manifests, config.get_nodes("api"))) for item in group]
+    return [item for group in await asyncio.gather(*map(fetch_reply, nodes)) for item in group]
 
 
 async def _fetch_answer_buckets(summaries: list[tuple[RpcClient, ShardSummary]]) -> dict[str, bytes]:
@@ -155,13 +191,12 @@ async def _fetch_answer_buckets(summaries: list[tuple[RpcClient, ShardSummary]])
 
 
 async def _fetch_blob(summaries: list[tuple[RpcClient, ShardSummary]], ref: BlobRef) -> bytes:
-    clients = [client for client, summary in summaries if summary.membership.shard == ref.shard]
-    attempts = [partial(client.call, GetBlob(ref), bytes, NODE_TIMEOUT_S) for client in clients]
+    return await _call_shard(summaries, ref.shard, GetBlob(ref), bytes)
+
+
+async def _call_shard(
+    summaries: list[tuple[RpcClient, ShardSummary]], shard: int, request: msgspec.Struct, reply_type: type[Reply]
+) -> Reply:
+    clients = [client for client, summary in summaries if summary.membership.shard == shard]
+    attempts = [partial(client.call, request, reply_type, NODE_TIMEOUT_S) for client in clients]
     return (await call_hedged(attempts, NODE_TIMEOUT_S))[1]
-
-
-async def _fetch_credential_records(node: NodeConfig, peers: RpcPool) -> list[CredentialRecord]:
-    try:
-        return await peers.get(node.rpc_address).call(GetCredentialRecords(), list[CredentialRecord], NODE_TIMEOUT_S)
-    except UnavailableError:
-        return []

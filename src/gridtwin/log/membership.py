@@ -36,6 +36,10 @@ class Membership(msgspec.Struct, frozen=True):
         return Membership(self.shard, self.epoch + 1, (*self.members, node), instance_id)
 
 
+class GetKnownMembership(msgspec.Struct):
+    """Answered with a list of the newest Membership on the node's disk. It is empty at epoch 0."""
+
+
 class NodeRecord(msgspec.Struct, frozen=True):
     node: NodeConfig
     disk_token: int

@@ -21,7 +21,7 @@ from gridtwin.log.identity import IdentityFile
 from gridtwin.log.live_blobs import FetchRetentionState
 from gridtwin.log.loss import LossService
 from gridtwin.log.maintenance import Maintenance
-from gridtwin.log.membership import Membership
+from gridtwin.log.membership import GetKnownMembership, Membership
 from gridtwin.log.metrics import reset_replica_gauges
 from gridtwin.log.recovery import has_catalog, open_store
 from gridtwin.log.replica import Replica
@@ -73,6 +73,7 @@ class LogService:
         context.server.register(PutBlob, self._put_blob)
         context.server.register(GetBlob, self._get_blob)
         context.server.register(GetShardSummary, self._get_summary)
+        context.server.register(GetKnownMembership, self._get_known_membership)
         context.server.register(FindTaggedBlob, self._find_tagged_blob)
         context.add_status("log", lambda: msgspec.to_builtins(self.get_status()))
         coordinator = Coordinator(context, self._identity)
@@ -183,6 +184,9 @@ class LogService:
         replica = self._get_replica()
         entry_id = await replica.append(StreamKind.BLOB, request.data, request.tag, request.tag)
         return BlobRef(replica.shard, entry_id.stream_id, entry_id.index, len(request.data))
+
+    def _get_known_membership(self, request: GetKnownMembership) -> list[Membership]:
+        return [membership] if (membership := self._identity.value.membership) else []
 
     async def _get_summary(self, request: GetShardSummary) -> ShardSummary:
         replica = self._get_replica(request.shard)

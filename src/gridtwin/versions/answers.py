@@ -57,6 +57,11 @@ def count_bucket_entries(value: bytes) -> int:
     return decode_record(value, _Bucket).count_entries()
 
 
+def list_bucket_blobs(value: bytes) -> list[BlobRef]:
+    bucket = decode_record(value, _Bucket)
+    return [blob for _, blob in bucket.sealed] + [blob for entry in bucket.recent.values() for blob in entry.chunks]
+
+
 class AnswerStore:
     """The methods raise UnavailableError if the log or the metadata store is unreachable."""
 
@@ -112,8 +117,7 @@ class AnswerStore:
 
         The backup's log can have later copies, which may name blobs and versions that it lacks. Each is superseded.
         """
-        tags = await self._blob_store.find_series_tags()
-        positions = {f"{BUCKET_PREFIX}{series}": get_series_position(tag) for series, tag in tags.items()}
+        positions = await self._fetch_logged_positions()
         for bucket_key in values.keys() | positions.keys():
             bucket = decode_record(values[bucket_key], _Bucket) if bucket_key in values else _Bucket({}, [])
             if (abandoned_count := positions.get(bucket_key, 0) - bucket.count_entries()) > 0:
@@ -123,15 +127,26 @@ class AnswerStore:
                 await self._log_bucket(bucket_key, *await self._read_bucket(bucket_key))
 
     async def run_sweeps(self) -> None:
-        """Keep copying to the log the buckets that an earlier release wrote."""
+        """Keep copying to the log the buckets that it lacks.
+
+        Release 0.2.0 stored no copies. The retention of 0.3.0 deleted them, and so does an accepted loss.
+        """
         while True:
             try:
-                for bucket_key, stored in (await self._metadata.list_prefix(BUCKET_PREFIX)).items():
-                    await self._log_bucket(bucket_key, decode_record(stored.value, _Bucket), stored.revision)
+                stored_buckets = await self._metadata.list_prefix(BUCKET_PREFIX)
+                positions = await self._fetch_logged_positions() if stored_buckets else {}
+                for bucket_key, stored in stored_buckets.items():
+                    bucket = decode_record(stored.value, _Bucket)
+                    bucket.is_logged &= positions.get(bucket_key, 0) >= bucket.count_entries()
+                    await self._log_bucket(bucket_key, bucket, stored.revision)
             except UnavailableError:
                 await asyncio.sleep(SWEEP_RETRY_DELAY_S)
             else:
                 await asyncio.sleep(SWEEP_INTERVAL_S)
+
+    async def _fetch_logged_positions(self) -> dict[str, int]:
+        tags = await self._blob_store.find_series_tags()
+        return {f"{BUCKET_PREFIX}{series}": get_series_position(tag) for series, tag in tags.items()}
 
     async def _log_bucket(self, bucket_key: str, bucket: _Bucket, revision: int) -> None:
         if not bucket.is_logged:
