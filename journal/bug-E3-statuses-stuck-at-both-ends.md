@@ -13,7 +13,12 @@ Of 48 such instances with a stuck or frozen trip, from seed 340000, none had a w
 
 **Cost.** On 40 instances with only this fault, from seed 360000, coverage fell from 0.990 to 0.987. None of them failed before or after.
 
-**Still open.** In seed 330072 a branch with 330 MW trips, and no search finds a misfit or an event. The checker's reference, which also uses
-the angle readings, finds one. In 200049 and 350124 a false opening beside a failed gateway, or in a blackout, is shown as open.
-In 200049 the branch has no meter, its far gateway is discarded, and the remaining readings fit the false `open` without any other
-hypothesis. No fix was tried.
+**A false opening beside a failed gateway** (200049) was shown for 5.3 s, and is now for 1.1 s. The branch has no meter and its far gateway was
+discarded, so the readings fitted the `open`: unmetered load buses supplied the feeder. `find_impossible_openings` now keeps such a branch possibly
+closed. The coverage of that seed rose from 0.958 to 0.996. Counting the discarded gateway's `open` as a second source was suspected first, but an
+opening that no reading can check is shown on one source too.
+
+**Still open.** In 330072 one of two unmeasured parallel lines trips with 330 MW. In four searches from 3 s to 10 s, the sums of squares with
+that line open and closed differ by less than 0.1. Searches have no angle readings; the checker's reference finds those of one bus up to 0.34
+degrees off, in both directions, while loads ramp. Whether they show the trip was not determined. In 350124 a gateway inverts its statuses during
+a blackout, where no flow can refute them. No fix was tried for either.

@@ -28,6 +28,7 @@ from benchmarks.outside.cases import create_field, judge_states, replay_field
         pytest.param("busbar_split", 111, id="a split busbar that fits as one impedance"),
         pytest.param("busbar_split", 100, id="a split busbar that fits as its unresponsive gateway"),
         pytest.param("wrong_connection", 308, id="a line between unmetered buses that fits as an impedance"),
+        pytest.param("busbar_split", 308, id="a split busbar that fits as an unreported opening or a load"),
     ],
 )
 async def test_an_ambiguous_fault_gives_no_false_value(fault, seed):

@@ -54,6 +54,10 @@ async def test_a_gateway_is_distrusted_if_only_another_area_finds_its_freeze(wor
     assert_no_wrong_answers(await replay_seed(6, space, worker_count))
 
 
+async def test_an_opening_that_would_leave_live_readings_without_a_source_is_not_believed():
+    assert (await replay_seed(200049, ANY_FAULTS)).list_failures() == []
+
+
 async def test_the_false_openings_of_a_restarted_gateway_discredit_no_neighbour():
     assert (await replay_seed(330085, ANY_FAULTS)).list_failures() == []
 

@@ -37,7 +37,7 @@ async def replay_outside_fault(fault, seed):
     [
         create_case("E1: a false value lasts over 1 s in some random instances", 300050, "false_value"),
         create_case("E2: a gateway that freezes with its noise hides a trip", 201254, "wrong_breaker"),
-        create_case("E3: a wrong status lasts beside a second fault", 200049, "wrong_breaker"),
+        create_case("E3: one of two unmeasured parallel lines trips with stuck statuses", 330072, "wrong_breaker"),
         create_case("E6: a load's change is missed until its slow scan", 200916, "false_value"),
         create_case("E10: a generator's trip beside silent gateways falsifies an injection", 201209, "false_value"),
         create_case("E11: values that the readings determine are withheld", 200023, "coverage"),
@@ -49,8 +49,8 @@ async def test_a_random_instance_keeps_the_promises(seed, failure):
     assert failure not in result.list_failures(), result.examples
 
 
-@mark_open_bug("E7: wrong connections fit as one bad meter, or as an unreported opening")
-@pytest.mark.parametrize(("fault", "seed"), [("wrong_connection", 305), ("busbar_split", 308)])
+@mark_open_bug("E7: wrong connections fit as one bad meter, or as a failed gateway")
+@pytest.mark.parametrize(("fault", "seed"), [("wrong_connection", 305), ("busbar_split", 209)])
 async def test_wrong_connections_give_no_false_value(fault, seed):
     result = await replay_outside_fault(fault, seed)
     assert "false_value" not in result.list_failures(), result.examples

@@ -13,7 +13,7 @@ from gridtwin.arrays import BoolArray, ByteArray, ComplexArray, FloatArray, Int6
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.alternatives import score_alternatives
 from gridtwin.estimation.explanations.connections import find_connection_doubts, free_connections
-from gridtwin.estimation.explanations.energization import find_idle_buses, find_live_readings
+from gridtwin.estimation.explanations.energization import find_idle_buses, find_impossible_openings, find_live_readings
 from gridtwin.estimation.explanations.equations import ANY_POSITION, CLOSED_BRANCH
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.hypotheses import GATEWAY_KINDS, KNOWN_CHANGE, Explanation, Hypothesis, Kind
@@ -127,6 +127,7 @@ def conclude_search(
     if analysis is None or not analysis.fit.is_converged or len(plausible) > 1 or not reports.all() or is_reversed:
         analysis, positions = yield from _resolve_positions(search, assumptions, reports)
     positions[_find_overruled_branches(search, frozen, positions)] |= BOTH_CLOSED
+    positions[_find_required_branches(search, shared, analysis) & (positions > 0)] |= BOTH_CLOSED
     is_unexplained = _find_unexplained_buses(search, analysis)
     connections = yield from find_connection_doubts(search)
     if connections.is_misconnected.any():  # Parameters must not be fitted to what wrong connections would explain.
@@ -265,6 +266,18 @@ def _find_overruled_branches(search: Search, frozen: Explanation, positions: Byt
     return np.asarray(is_blamed & (positions > 0))
 
 
+def _find_required_branches(search: Search, shared: Explanation, analysis: Analysis) -> BoolArray:
+    """Return the branches that may supply a live part although one end reports OPEN, since their flows are unknown."""
+    scorer, region = search.scorer, search.scorer.region
+    variances = scorer.variances + analysis.assumptions.added_variances
+    reports = search.hypotheses.get_trusted_reports(shared)
+    flow_variances = analysis.variances[2 * region.bus_count :][: 2 * region.branch_count, 0].reshape(-1, 2).min(axis=1)
+    limits = parameters.CONFIRMATION_SIGMAS * scorer.tolerances / parameters.EQUATION_TOLERANCE_RATIO
+    return np.asarray(
+        find_impossible_openings(region, scorer.evidence, reports, variances) & (flow_variances > limits**2)
+    )
+
+
 def _find_hidden_faults(search: Search, shared: Explanation) -> Explanation:
     """Return the lasting faults that were established earlier, and whose evidence is now in doubt itself.
 
@@ -332,12 +345,14 @@ def _resolve_positions(
 ) -> Steps[tuple[Analysis, ByteArray]]:
     """Free every branch without trusted `reports`, and return the positions that its estimate does not refute.
 
-    A branch that must be closed regains its equations, which may decide others.
+    A branch that must be closed regains its equations, which may decide others. One that the best explanation opens
+    never does: the estimate would be that of a rival alone.
     """
     scorer, models = search.scorer, assumptions.models
     positions = np.zeros(len(models), np.uint8)
     undecided = np.flatnonzero((reports == UNREPORTED).any(axis=1))
     models[undecided], point = ANY_POSITION, search.get_fit(search.best).point
+    opened = [item.subject for item in search.best if item.kind == Kind.POSITION and item.level != CLOSED_BRANCH]
     for remaining_count in range(MAX_RESOLUTION_COUNT, -1, -1):
         analysis = scorer.analyze(assumptions, scorer.solve(assumptions, point))
         yield
@@ -345,6 +360,7 @@ def _resolve_positions(
             analysis.fit.point,
             _test_positions(search, analysis, undecided, reports[undecided]),
         )
+        positions[opened] = np.where(positions[opened] == BOTH_CLOSED, ALL_HYPOTHESES, positions[opened])
         is_closed = positions[undecided] == BOTH_CLOSED
         if not is_closed.any() or remaining_count == 0:
             break

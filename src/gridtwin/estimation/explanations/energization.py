@@ -4,11 +4,12 @@ import numpy as np
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import connected_components
 
-from gridtwin.arrays import BoolArray, FloatArray, IndexArray, Int64Array
+from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.region import Region
 from gridtwin.estimation.measurements.readings import DEAD_VOLTAGE_PU, SIGNIFICANT_SIGMAS
-from gridtwin.estimation.network.layout import OPEN
+from gridtwin.estimation.network.layout import OPEN, UNREPORTED
+from gridtwin.estimation.parameters import MAX_PROMPT_AGE_US
 from gridtwin.model.frame import NO_AGE_US
 
 
@@ -39,6 +40,30 @@ def find_idle_buses(region: Region, evidence: Evidence, is_live: BoolArray, is_j
         return np.zeros(region.bus_count, np.bool_)
     parts = _label_parts(region, is_joined) if is_idle.any() else np.arange(region.bus_count)
     return np.asarray(np.bincount(parts, ~is_idle)[parts] == 0)
+
+
+def find_impossible_openings(
+    region: Region, evidence: Evidence, reports: ByteArray, variances: FloatArray
+) -> BoolArray:
+    """Return the branches whose only trusted report is OPEN, and leaves newer live readings without any source.
+
+    `reports` are the trusted ones, by branch and side. `variances` are infinite for the discarded readings.
+    """
+    paired_count, readings, is_open = 2 * region.branch_count, evidence.readings, (reports == OPEN).any(axis=1)
+    is_impossible: BoolArray = np.asarray(is_open & (reports == UNREPORTED).any(axis=1))
+    if not is_impossible.any():
+        return is_impossible
+    has_supply, parts = region.is_source.copy(), _label_parts(region, ~is_open)
+    has_supply[region.layout.end_bus[paired_count:]] = True
+    is_live = find_live_readings(region, readings["value"], variances)
+    ages_us = np.where(np.isfinite(readings["variance"]), readings["confirmed_age_us"], 0).max(axis=1)
+    live_ages_us = np.full(region.bus_count, NO_AGE_US, np.int64)
+    np.minimum.at(live_ages_us, parts[region.element_bus[is_live]], ages_us[is_live])
+    live_ages_us[parts[has_supply]] = NO_AGE_US
+    ends = evidence.ends[:paired_count].reshape(-1, 2)
+    opening_ages_us = np.where((reports == OPEN) & (ends["gateway"] >= 0), ends["change_age_us"], 0).max(axis=1)
+    newest_ages_us = live_ages_us[parts[region.layout.end_bus[:paired_count]]].reshape(-1, 2).min(axis=1)
+    return np.asarray(is_impossible & (newest_ages_us + MAX_PROMPT_AGE_US < opening_ages_us))
 
 
 def find_expected_zeros(region: Region, evidence: Evidence, suspects: Int64Array, is_confirmed: BoolArray) -> BoolArray:
