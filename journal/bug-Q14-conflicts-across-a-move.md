@@ -24,5 +24,6 @@ The first attempt forwarded empty batches, because `encode_batch` leaves `readin
 
 **Cost.** Three copies of about 5 s of each moved gateway's readings.
 
-**Remains**, by reading the code. The progress is not durable: a replica that crashes at the activation relies on the other two, which may have read
-earlier. Readings from over 5 s before the activation are not forwarded, which matters only for sensors whose readings last longer.
+**Remains.** The progress is not durable: a replica that crashes at the activation relies on the other two, which may have read
+earlier. If all three crash, past states at the activation lack the gateway's readings: tests/known_bugs/test_forwarding_after_crash.py.
+A log node could repeat the forwarding at its start; that was not built. Readings from over 5 s before the activation are not forwarded, which matters only for sensors whose readings last longer.

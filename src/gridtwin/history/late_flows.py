@@ -21,10 +21,12 @@ from gridtwin.telemetry.messages import EventTimesRequest
 from gridtwin.telemetry.overrides import Override
 from gridtwin.telemetry.queries import STATUS_TIMEOUT_S, TelemetryQueries
 from gridtwin.versions.manifest import Manifest
-from gridtwin.versions.overruling import find_contradictions, mark_report
+from gridtwin.versions.overruling import Contradiction, find_contradictions, mark_report
 from gridtwin.versions.reader import VersionReader, decode_area
 
 REVIEW_INTERVAL_S = 1.0
+SECOND_REVIEW_OFFSET_US = 300_000
+"""A state at the very time of the readings may not refute a report yet. At this offset their gateway is current."""
 MAX_PAUSE_S = 20.0
 PAUSE_FACTOR = 4
 """Each pass is followed by a pause of this multiple of its duration, which leaves the node to its queries."""
@@ -64,9 +66,10 @@ class LateFlowReviewer:
                 )
         times_us = await self._fetch_event_times(system, sorted({key for item in reviewed_us.values() for key in item}))
         now_us = self._context.clock.get_time_us()
+        contradictions: dict[tuple[int, int], list[Contradiction]] = {}
         for report, report_reviewed_us in reviewed_us.items():
             try:
-                await self._review_report(system, report, report_reviewed_us, times_us, now_us)
+                await self._review_report(system, report, report_reviewed_us, times_us, now_us, contradictions)
             except GridtwinError as error:
                 logger.debug("late_flow_review_failed", sensor_index=report.sensor_index, error=str(error))
 
@@ -89,8 +92,15 @@ class LateFlowReviewer:
         return times_us
 
     async def _review_report(
-        self, system: System, report: Override, reviewed_us: dict[int, int], times_us: dict[int, int], now_us: int
+        self,
+        system: System,
+        report: Override,
+        reviewed_us: dict[int, int],
+        times_us: dict[int, int],
+        now_us: int,
+        contradictions: dict[tuple[int, int], list[Contradiction]],
     ) -> None:
+        """`contradictions` caches the results of one pass, by as-of time and area."""
         gateway_areas = get_gateway_areas(system)
         area = int(gateway_areas[system.sensors.gateway_index[report.sensor_index]])
         breaker = int(system.sensor_target_index[report.sensor_index])
@@ -106,14 +116,23 @@ class LateFlowReviewer:
             if reason != Reason.OVERRIDE or not gateway_record.has_frame:
                 continue
             gateway_row = gateway - int(system.partition.gateway_start[gateway_area])
-            is_same_model = (await self._reader.load_model(head, time_us)).content_hash == system.content_hash
-            if is_same_model and not await self._has_version_used(head, gateway_area, gateway_row, time_us):
-                state = await self._states.compute_unstored_state(head, time_us, area)
-                frames, _ = await ScanClient(self._shards).fetch_frames(system.content_hash, head, time_us, [area])
-                for item in find_contradictions(system, area, frames[area], state):
-                    if item.is_final and item.sensor_index == system.breakers.sensor_index[breaker]:
-                        await mark_report(self._queries, item, time_us)
+            if not await self._has_version_used(head, gateway_area, gateway_row, time_us):
+                for as_of_us in (time_us, time_us + SECOND_REVIEW_OFFSET_US):
+                    if (as_of_us, area) not in contradictions:
+                        contradictions[as_of_us, area] = await self._find_contradictions(system, head, as_of_us, area)
+                    for item in contradictions[as_of_us, area]:
+                        if item.is_final and item.sensor_index == system.breakers.sensor_index[breaker]:
+                            await mark_report(self._queries, item, as_of_us)
             reviewed_us[gateway] = time_us
+
+    async def _find_contradictions(
+        self, system: System, head: Manifest, as_of_us: int, area: int
+    ) -> list[Contradiction]:
+        if (await self._reader.load_model(head, as_of_us)).content_hash != system.content_hash:
+            return []
+        state = await self._states.compute_unstored_state(head, as_of_us, area)
+        frames, _ = await ScanClient(self._shards).fetch_frames(system.content_hash, head, as_of_us, [area])
+        return list(find_contradictions(system, area, frames[area], state))
 
     async def _wait_for_head(self, min_as_of_us: int) -> Manifest:
         while (head := await self._reader.get_head()).as_of_us < min_as_of_us:
