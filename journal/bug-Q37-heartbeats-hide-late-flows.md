@@ -16,3 +16,6 @@ refuted it. The reason was not found. The review therefore also tests a state 0.
 **Cost.** Two past frames of one area whenever a gateway at an applied report falls silent, and two past states for each review.
 
 **Remains**, by reading. Only the time of a gateway's newest reading is reviewed, so timely readings of its other sensors hide late flows.
+
+In one cluster case with ten other reports, eight of them wrong, late flows still did not overrule a report within 35 s. The past state at their time
+keeps the report too. The cause was not found, and the case has no test.
