@@ -76,3 +76,15 @@ async def test_a_drain_request_outlasts_the_loss_of_its_record(cluster):
     assert (await fetch_node_record(cluster.metadata, "a0")).is_drain_requested
     await set_drain_request(cluster.metadata, "a0", False)
     await wait_until(lambda: not cluster.services["a0"]._identity.value.is_drain_requested)
+
+
+async def test_an_old_record_does_not_revive_a_cancelled_drain_request(cluster):
+    await wait_until(lambda: cluster.services["a0"]._identity.value.is_drain_requested)
+    old_record = await fetch_node_record(cluster.metadata, "a0")
+    await set_drain_request(cluster.metadata, "a0", False)
+    await wait_until(lambda: not cluster.services["a0"]._identity.value.is_drain_requested)
+    await cluster.stop("a0")
+    await update_node_record(cluster.metadata, "a0", lambda _: old_record)
+    await cluster.start("a0")
+    await wait_until_registered(cluster, "a0", old_record)
+    assert not (await fetch_node_record(cluster.metadata, "a0")).is_drain_requested

@@ -5,15 +5,18 @@ from types import SimpleNamespace
 
 import pytest
 
-from gridtwin.errors import InvalidInputError
+from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.log.blobs import BlobRef
 from gridtwin.metadata.memory import MemoryStore
 from gridtwin.rollout.activation import MAX_FAILURE_COUNT, REQUEST_LIFETIME_S, RETRY_DELAY_S, ChangeTracker
+from gridtwin.rollout.apply import load_cluster_model
 from gridtwin.rollout.follower import ModelFollower
 from gridtwin.rollout.records import ModelChange
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.verification.model_edits import EditedModel
-from gridtwin.versions.manifest import Activation, Manifest
+from gridtwin.versions.checked_store import CheckedStore
+from gridtwin.versions.manifest import Activation, Head, Manifest
+from gridtwin.versions.witness import VersionWitness
 from tests.rollout.support import save_model
 
 RECORD = BlobRef(0, 0, 0, 0)
@@ -82,3 +85,17 @@ async def test_a_machine_with_another_model_cannot_join_before_the_first_version
     task.cancel()
     with pytest.raises(InvalidInputError, match=f"the cluster has model_hash={first.system.content_hash}"):
         await create_follower("b", model.change_branch(1, rating_mva=1.0)).run()
+
+
+async def test_a_lost_store_does_not_deny_an_earlier_model(small_system, tmp_path):
+    node, witness = NodeConfig("a", "api", 1), VersionWitness()
+    witness.record_head(Head(1, HEAD))
+    path = save_model(EditedModel(small_system.grid, small_system.sensors), tmp_path / "model")
+    config = ClusterConfig(1, (NodeConfig("b", "log", 2, shard=0),) * 3, str(path), data_directory=str(tmp_path))
+    metadata = CheckedStore(MemoryStore(), witness)
+    context = SimpleNamespace(config=config, node=node, metadata=metadata, data_directory=tmp_path, is_command=True)
+    context.models, context.system = ModelFollower(context), small_system
+    with pytest.raises(UnavailableError, match="the metadata store is empty"):
+        await context.models.find_model("earlier")
+    with pytest.raises(UnavailableError, match="the metadata store is empty"):
+        await load_cluster_model(context)

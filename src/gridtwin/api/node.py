@@ -10,6 +10,7 @@ from aiohttp import web
 
 from gridtwin.api import limits
 from gridtwin.api.application import create_application
+from gridtwin.api.links import register_link_check
 from gridtwin.api.services import Services
 from gridtwin.api.silence import export_silence_metrics
 from gridtwin.log.blobs import BlobStore
@@ -65,6 +66,7 @@ async def run_node(context: NodeContext) -> None:
     await asyncio.to_thread(services.models.active.elements.prepare)
     context.models.add_consumer(services.models)
     context.add_status("subscribers", lambda: services.feed.listener_count)
+    register_link_check(context.server, services.heads.get_head, shards)
     async with serve_http(services), asyncio.TaskGroup() as group:
         group.create_task(services.run())
         group.create_task(export_silence_metrics(services.heads, services.reader))

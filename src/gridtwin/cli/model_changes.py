@@ -99,7 +99,7 @@ def list_models(config_path: ConfigArgument) -> None:
 
     async def print_activations(cluster: Connections) -> None:
         models = create_context(cluster).models
-        if (manifest := await models.read_head()) is None:
+        if (manifest := await models.read_current_head()) is None:
             typer.echo("No version has been published yet")
             return
         activations = await models.list_activations(manifest)

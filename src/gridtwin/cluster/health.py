@@ -6,6 +6,7 @@ from functools import partial
 
 import msgspec
 
+from gridtwin.api.links import LINK_TIMEOUT_S, CheckLinks
 from gridtwin.errors import UnavailableError
 from gridtwin.log.blobs import GetBlob
 from gridtwin.log.membership import fetch_membership
@@ -13,7 +14,7 @@ from gridtwin.log.status import LogNodeStatus
 from gridtwin.metadata.store import MetadataStore
 from gridtwin.protocol.rpc import RpcPool, call_hedged
 from gridtwin.protocol.subscription import STALE_AFTER_S
-from gridtwin.runtime.config import ClusterConfig
+from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.runtime.status import NodeStatus
 from gridtwin.versions.checked_store import require_current_store
 from gridtwin.versions.manifest import HEAD_KEY, Head, Manifest, Part, PartRef, decode_record
@@ -21,12 +22,16 @@ from gridtwin.versions.manifest import HEAD_KEY, Head, Manifest, Part, PartRef, 
 POLL_INTERVAL_S = 0.05
 PART_TIMEOUT_S = 2.0
 PART_HEDGE_DELAY_S = 0.1
+NO_QUORUM_PROBLEM = (
+    "its server is in no quorum; start or restart the members. If two have lost their disks or have old copies, "
+    "stop all three, empty their data directories, start them, and run `gridtwin metadata restore`"
+)
 
 
 class PublicationStatus(msgspec.Struct):
     version: int | None = None
     problem: str | None = None
-    """None if a current version with frames of all areas was published during the check."""
+    """None if a current version with frames of all areas was published during the check, and the API nodes read it."""
 
 
 def is_serving(status: NodeStatus) -> bool:
@@ -55,7 +60,7 @@ def describe_problem(status: NodeStatus) -> str | None:
     if damage := details.get("etcd", {}).get("file_damage"):
         return f"{damage}; do not restart it, and start all other members, so that it can rejoin"
     if not status.process.is_ready:
-        return "its server is in no quorum; start or restart the members" if status.role == "etcd" else "it is starting"
+        return NO_QUORUM_PROBLEM if status.role == "etcd" else "it is starting"
     return None
 
 
@@ -85,7 +90,18 @@ async def check_publication(metadata: MetadataStore, config: ClusterConfig, peer
         status.problem = f"the log supplied no readings for {len(stale_areas)} areas, such as {stale_areas[:8]}"
     elif (age_s := (manifest.committed_at_us - manifest.as_of_us) / 1e6) > STALE_AFTER_S:
         status.problem = f"versions are {age_s:.1f} s old when they are published"
+    else:
+        problems = await asyncio.gather(*(_fetch_link_problem(node, peers) for node in config.get_nodes("api")))
+        status.problem = ". ".join(filter(None, problems)) or None
     return status
+
+
+async def _fetch_link_problem(node: NodeConfig, peers: RpcPool) -> str | None:
+    try:
+        failures = await peers.get(node.rpc_address).call(CheckLinks(), list[str], 2 * LINK_TIMEOUT_S)
+    except UnavailableError:
+        return None  # Its own status shows an unreachable node.
+    return f"{node.name} cannot read {', '.join(failures)}; check its links" if failures else None
 
 
 async def _fetch_manifest(metadata: MetadataStore) -> Manifest | None:

@@ -19,6 +19,7 @@ from gridtwin.log.membership import (
 from gridtwin.log.reconfiguration import rank_spares
 from gridtwin.log.status import CompactLog, GetLogStatus, LogNodeStatus
 from gridtwin.metadata.store import MetadataStore
+from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol.rpc import RpcPool
 from gridtwin.runtime.config import REPLICA_COUNT, ClusterConfig, NodeConfig
 from gridtwin.versions.checked_store import require_current_store
@@ -101,6 +102,7 @@ async def set_drain_request(metadata: MetadataStore, name: str, is_requested: bo
     def update_record(record: NodeRecord | None) -> NodeRecord:
         if record is None:
             raise NotFoundError(f"log node name={name!r} has never run in this cluster")
-        return msgspec.structs.replace(record, is_drain_requested=is_requested)
+        changed_us = max(get_system_time_us(), record.drain_changed_us + 1)
+        return msgspec.structs.replace(record, is_drain_requested=is_requested, drain_changed_us=changed_us)
 
     await update_node_record(metadata, name, update_record)

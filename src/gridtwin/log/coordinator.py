@@ -14,7 +14,7 @@ import msgspec
 import structlog
 
 from gridtwin.errors import UnavailableError
-from gridtwin.log.identity import IdentityFile
+from gridtwin.log.identity import Identity, IdentityFile
 from gridtwin.log.membership import (
     Membership,
     NodeRecord,
@@ -165,9 +165,16 @@ class Coordinator:
         shard = self._get_shard()
         is_recent = time.monotonic() - self._registered_s < TOKEN_INTERVAL_S
         identity = self._identity.value
-        if record is not None and record.disk_token == identity.proposed_token:
-            if record.is_drain_requested != identity.is_drain_requested:
-                await asyncio.to_thread(self._identity.update, is_drain_requested=record.is_drain_requested)
+        if (
+            record is not None
+            and record.disk_token == identity.proposed_token
+            and not _has_newer_request(identity, record)
+        ):
+            is_requested, changed_us = record.is_drain_requested, record.drain_changed_us
+            if (is_requested, changed_us) != (identity.is_drain_requested, identity.drain_changed_us):
+                await asyncio.to_thread(
+                    self._identity.update, is_drain_requested=is_requested, drain_changed_us=changed_us
+                )
             if shard in (None, record.shard) and is_recent:
                 return record
         token = secrets.randbits(53)
@@ -175,9 +182,9 @@ class Coordinator:
 
         def replace_token(current: NodeRecord | None) -> NodeRecord:
             current = current or NodeRecord(node, token, shard)
-            is_lost_request = self._identity.value.is_drain_requested and current.disk_token != identity.proposed_token
-            is_drain_requested = current.is_drain_requested or is_lost_request
-            return NodeRecord(node, token, current.shard if shard is None else shard, is_drain_requested)
+            source = identity if _has_newer_request(identity, current) else current
+            recorded_shard = current.shard if shard is None else shard
+            return NodeRecord(node, token, recorded_shard, source.is_drain_requested, source.drain_changed_us)
 
         record = await update_node_record(metadata, self._name, replace_token)
         assert record is not None
@@ -217,6 +224,13 @@ class Coordinator:
             if record.shard is not None or await update_node_record(metadata, record.node.name, _claim(membership)):
                 return record.node, status.spare_instance_id
         return None
+
+
+def _has_newer_request(identity: Identity, record: NodeRecord) -> bool:
+    """Whether the metadata store has lost the last request or cancellation of a drain that the node has read."""
+    if record.drain_changed_us:
+        return identity.drain_changed_us > record.drain_changed_us
+    return identity.is_drain_requested and record.disk_token != identity.proposed_token
 
 
 def _claim(membership: Membership) -> Callable[[NodeRecord | None], NodeRecord | None]:

@@ -32,6 +32,7 @@ class Identity(msgspec.Struct, frozen=True):
     """Of the shards of readings, when this node first served one. It determines which areas the node has stored."""
     is_drain_requested: bool = False
     """A copy from the node's record, which outlasts a loss of the metadata store."""
+    drain_changed_us: int = 0
 
 
 def propose_token(identity: Identity, record: NodeRecord | None, token: int) -> Identity:

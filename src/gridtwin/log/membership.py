@@ -47,6 +47,8 @@ class NodeRecord(msgspec.Struct, frozen=True):
     shard: int | None
     """The only shard that the node may ever serve; None for a spare that no shard has claimed."""
     is_drain_requested: bool = False
+    drain_changed_us: int = 0
+    """Increases with each request and cancellation, so that the node recognizes one that a rollback has revived."""
 
 
 def get_initial_membership(config: ClusterConfig, shard: int) -> Membership:

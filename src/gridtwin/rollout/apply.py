@@ -51,7 +51,7 @@ class ModelRollout:
         """Wait until the newest version names a stored model, which takes a new cluster a few seconds."""
 
         async def read_model() -> tuple[Manifest, System]:
-            if (manifest := await self._context.models.read_head()) is None or manifest.activation is None:
+            if (manifest := await self._context.models.read_current_head()) is None or manifest.activation is None:
                 raise UnavailableError(
                     f"no version has named a stored model within timeout_s={self._timeout_s:g}; expected a running "
                     "cluster whose sequencers have been upgraded"
@@ -183,5 +183,5 @@ class ModelRollout:
 
 async def load_cluster_model(context: NodeContext) -> System:
     """Return the model of the newest version or, before the first version, that of the configuration."""
-    manifest = await context.models.read_head()
+    manifest = await context.models.read_current_head()
     return context.system if manifest is None else await context.models.load_model(manifest)

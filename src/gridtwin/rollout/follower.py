@@ -30,6 +30,7 @@ from gridtwin.rollout.store import ModelStore, record_use
 from gridtwin.runtime.config import NodeConfig
 from gridtwin.runtime.files import read_checked_json, write_checked_json
 from gridtwin.runtime.process import release_freed_memory
+from gridtwin.versions.checked_store import get_witness
 from gridtwin.versions.manifest import HEAD_KEY, Activation, Head, Manifest, decode_record
 from gridtwin.versions.reader import GetNewestManifest
 
@@ -174,10 +175,12 @@ class ModelFollower:
         """Return a model that any version has used."""
         if model_hash == self.system.content_hash or model_hash in self._systems:
             return await self._load(_Pointer(model_hash))
-        manifest = await self.read_head()
-        for activation in await self.store.list_activations(manifest) if manifest else ():
-            if activation.model_hash == model_hash:
-                return await self._load(_Pointer(model_hash, activation.record))
+        # Any committed head proves that a model was used, but only the current one proves that it was not.
+        for read_head in (self.read_head, self.read_current_head):
+            manifest = await read_head()
+            for activation in await self.store.list_activations(manifest) if manifest else ():
+                if activation.model_hash == model_hash:
+                    return await self._load(_Pointer(model_hash, activation.record))
         raise NotFoundError(f"model_hash={model_hash[:80]!r} is not stored in the cluster")
 
     async def run(self) -> None:
@@ -236,6 +239,10 @@ class ModelFollower:
     async def read_head(self) -> Manifest | None:
         stored = await self._context.metadata.get(HEAD_KEY)
         return None if stored is None else decode_record(stored.value, Head).manifest
+
+    async def read_current_head(self) -> Manifest | None:
+        """Unlike `read_head`, it raises UnavailableError if the metadata store may be lost or old."""
+        return (await get_witness(self._context.metadata).require_current_head(self._context.metadata)).manifest
 
     async def _fetch_seen_manifest(self, node: NodeConfig) -> Manifest | None:
         client = self._context.peers.get(node.rpc_address)
