@@ -8,17 +8,24 @@ from msgspec.structs import replace
 
 from gridtwin.backup.restore import RestoreOptions, restore_cluster
 from gridtwin.backup.snapshots import Backup
+from gridtwin.cli.connections import create_context, run_operation
 from gridtwin.cluster.initialization import initialize_cluster
 from gridtwin.cluster.layout import Layout
 from gridtwin.cluster.supervisor import Supervisor
+from gridtwin.log.blobs import BlobStore
+from gridtwin.log.client import ShardClient
 from gridtwin.model.storage import load_system
 from gridtwin.runtime.config import ClusterConfig
 from gridtwin.runtime.config_file import save_config
 from gridtwin.runtime.files import read_toml
 from gridtwin.verification.model_edits import EditedModel
+from gridtwin.versions.answers import AnswerStore, _hash_key
 from tests.cluster.test_commands import GRIDTWIN, run_command
+from tests.log.harness import retry_call
 from tests.polling import TIMEOUT_S, wait_until
 from tests.rollout.support import save_model
+
+LAYOUT = Layout(1, 0, 1, sequencer_count=1, api_count=1, history_count=0, whatif_count=0)
 
 
 def try_command(*arguments):
@@ -30,9 +37,32 @@ def accept_loss(config_path):
     return match and try_command("log", "accept-loss", config_path, 0, "--confirm", match[1]).returncode == 0
 
 
+def lose_log(supervisor):
+    log_names = [node.name for node in supervisor.config.get_nodes("log")]
+    for name in log_names:
+        supervisor.wipe_node(name, restart=False)
+    for name in log_names:
+        supervisor.start_node(name)
+    wait_until(lambda: accept_loss(supervisor.config_path))
+
+
+def test_the_index_of_answers_is_in_the_log_again_after_an_accepted_loss(small_system, tmp_path):
+    def call_answer_store(method, *arguments):
+        async def call_method(cluster):
+            answers = AnswerStore(cluster.store, BlobStore(ShardClient(create_context(cluster))))
+            return await retry_call(method, answers, *arguments)
+
+        return run_operation(supervisor.config, call_method)
+
+    with Supervisor(initialize_cluster(tmp_path / "grid", small_system, LAYOUT)) as supervisor:
+        supervisor.wait_until_ready()
+        call_answer_store(AnswerStore.put_answer, "key", b"answer")
+        lose_log(supervisor)
+        assert _hash_key("key")[1] in call_answer_store(AnswerStore._fetch_logged_positions)
+
+
 def test_a_machine_without_a_copy_backs_up_and_changes_the_model(small_system, tmp_path):
-    layout = Layout(1, 0, 1, sequencer_count=1, api_count=1, history_count=0, whatif_count=0)
-    config_path, location = initialize_cluster(tmp_path / "grid", small_system, layout), str(tmp_path / "backup")
+    config_path, location = initialize_cluster(tmp_path / "grid", small_system, LAYOUT), str(tmp_path / "backup")
     remote_path = shutil.copytree(config_path.parent, tmp_path / "administrator") / config_path.name
     save_config(replace(read_toml(config_path, ClusterConfig), data_directory="absent"), remote_path)
     grid = small_system.grid
@@ -41,12 +71,7 @@ def test_a_machine_without_a_copy_backs_up_and_changes_the_model(small_system, t
         supervisor.wait_until_ready()
         output = run_command("model", "apply", config_path, "--model", save_model(model, tmp_path / "next"))
         model_hash = re.search(r"Model (\w+) is active", output)[1]
-        log_names = [node.name for node in supervisor.config.get_nodes("log")]
-        for name in log_names:
-            supervisor.wipe_node(name, restart=False)
-        for name in log_names:
-            supervisor.start_node(name)
-        wait_until(lambda: accept_loss(config_path))
+        lose_log(supervisor)
         wait_until(lambda: try_command("cluster", "status", config_path).returncode == 0)
         run_command("backup", remote_path, location, "--verify")
         restore_cluster(Backup(location, None), tmp_path / "restored", RestoreOptions(), print)

@@ -127,7 +127,12 @@ class AnswerStore:
                 await self._log_bucket(bucket_key, *await self._read_bucket(bucket_key))
 
     async def run_sweeps(self) -> None:
-        """Keep copying to the log the buckets that it lacks.
+        while True:
+            await self.log_missing_buckets()
+            await asyncio.sleep(SWEEP_INTERVAL_S)
+
+    async def log_missing_buckets(self, retry_delay_s: float = SWEEP_RETRY_DELAY_S) -> None:
+        """Return once the log has a copy of every bucket.
 
         Release 0.2.0 stored no copies. The retention of 0.3.0 deleted them, and so does an accepted loss.
         """
@@ -139,10 +144,9 @@ class AnswerStore:
                     bucket = decode_record(stored.value, _Bucket)
                     bucket.is_logged &= positions.get(bucket_key, 0) >= bucket.count_entries()
                     await self._log_bucket(bucket_key, bucket, stored.revision)
+                return
             except UnavailableError:
-                await asyncio.sleep(SWEEP_RETRY_DELAY_S)
-            else:
-                await asyncio.sleep(SWEEP_INTERVAL_S)
+                await asyncio.sleep(retry_delay_s)
 
     async def _fetch_logged_positions(self) -> dict[str, int]:
         tags = await self._blob_store.find_series_tags()
