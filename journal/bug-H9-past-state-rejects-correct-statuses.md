@@ -31,3 +31,7 @@ The case failed again, live too. In process, 1 of 300 random scan phases showed 
 - **Late readings.** The base had missed a trip and its reclosing, so the bus counted as live throughout, and its zero voltage from
   between them refuted the closing. A first estimate no longer relies on the starting state's energization if that state lacks an opening in the
   same area. Test: `tests/history/test_random_histories.py`.
+
+**Open.** Four of the 20 scan phases in `tests/known_bugs/test_estimator_doubts.py` reject a correct sensor, each for under 1 s and without a
+false value. In three, a flow that has just been scanned is blamed against older readings. Not listing it would delay the
+listing of a real fault by as much, and was not tried.

@@ -18,3 +18,15 @@ The estimate keeps it closed, and invents its flow and both injections.
 and 371000, three had a lower coverage (at worst 0.922 for 0.950), and none a longer error. CPU time did not grow.
 
 **Left.** The loads must be near their schedules before the trip. Without slow sensors, an area that has none of the changed injections does not search.
+
+## An undetermined flow ended the doubt
+
+**Found by** an independent, model-run comparison of two commits. The doubt lapsed for 10 s, with 153 ± 0.7 MW on the open line.
+
+**Cause.** A neighbouring gateway's readings were missing from one search. The line's flow was then uncertain by 285 MW, so no departure was evident.
+
+**Fix.** A flow that is too uncertain to confirm its breakers ends no doubt that the injections have raised.
+
+**Failed attempt.** Applying that to every suspected bus left correct breakers unknown after a load step (seed 410228).
+
+**Test.** `test_a_hidden_opening_stays_doubted_while_its_flow_is_undetermined`. **Cost.** Not measured.

@@ -20,5 +20,7 @@ A trip with stuck statuses that no reading tells from a stopped load has unknown
 so during an upgrade it explains nothing to its neighbours. The ties above a feeder that trips with stuck statuses are doubted too, as lines are
 (seed 371022: coverage 0.962 for 0.996).
 
-**Left.** A voltage of the same scan as the drop may precede the event, so the breakers are unknown until the next one. If none arrives
-within 13 s, they are unknown until power flows again.
+**A late voltage.** The doubt was only decided again for 13 s, so a later scan of the voltage never ended it. A stopped injection now
+ends it for 73 s, which covers the longest scan period. Checkpoints and ties keep the drop of a doubted branch for as long.
+
+**Left.** A voltage of the same scan as the drop may precede the event, so the breakers are unknown until the next one.

@@ -1,4 +1,4 @@
-# X17: An operation that no status scan has shown looks like a load step (open)
+# X17: An operation that no status scan has shown looks like a load step (partly fixed)
 
 **Found by** random switching sequences with statuses that are scanned every 2 s. Statuses that report on change are not affected.
 
@@ -21,7 +21,16 @@ So no number is right for both. For the other forms this was argued, not compute
 **Attempt.** The fixes of [X18](bug-X18-combined-changes.md) widen older scans, and change none of these. In the last, the advanced
 readings already have a sigma of 39% of their shift: the fresh scan and the unchanged loads determine the wrong state.
 
-**Untried.** Publishing `unknown` around every step until each nearby status has been scanned again would end the first three forms, and
-would withhold right values after every load step. It cannot end the last.
+**Fixes.**
 
-**Test.** `tests/known_bugs/test_correct_telemetry.py`.
+- The opening: an older scan at the far end still showed the flow, and ended the doubt that the drop had raised. A scan from before
+  the drop no longer confirms a status (`network/reports.py`).
+- The closing: if a step nearby is newer than the scan of an open status, the sigmas of the injections at that branch's buses cover
+  a closing, until the status, the injection or the branch is read again (`explanations/status_scans.py`).
+
+**Test.** Seeds 11020 and 11109 in `tests/estimation/test_switching_sequences.py`.
+
+**Cost.** Those injections are imprecise or unknown until the search after the next status scan.
+Of 100 sequences from seed 414000, one had a false value before and none after; breakers were unknown 1% more often.
+
+**Open.** The trip and reclosing between two scans (`tests/known_bugs/test_correct_telemetry.py`). The capacitor has no test case, and was not worked on.

@@ -7,19 +7,22 @@ unknown, and no `loss_of_supply` alarm was raised.
 **Cause.** A zero voltage and 30% of zeros mark a restarted gateway. [F2](bug-F2-dead-busbar-fails-gateway.md) exempts the zeros that
 another gateway's statuses explain, and no other gateway sees a coupler or a transformer inside a substation.
 
-**Open.** The attempt below was undone, because it caused [X31](bug-X31-failed-input-card.md). The next one should also require a step
-in a supplying flow. Its test is in `tests/known_bugs/test_dead_busbars.py`.
+**Failed attempt.** A gateway that had measured anything since its latest step to zero was its own witness. That was undone, because it
+caused [X31](bug-X31-failed-input-card.md).
 
-**Attempt.** A gateway that has measured a voltage or a power since its latest step to zero has not restarted, so its own statuses count
-(`explanations/hypotheses.py`). A repeated reading, or one that has just stepped from zero, is no such evidence.
+**Fix.** A gateway's own report of an opening counts only with one of two kinds of evidence, neither of which a failed input produces:
 
-**Wrong guess.** The first version regarded a zero without a known step as old. A new estimator would then have trusted a gateway
-halfway through a restart. Such a zero now dates from its first reading.
+- The region is solved without the suspects' zeros, and the live bus balances without the branch, in P and Q (`explanations/balances.py`).
+  Readings that the alignment has advanced by that very opening are omitted. This needs no history.
+- Where the bus's load is unmetered, its other branches have together stepped by the interrupted flow (`network/supply_steps.py`). That
+  verdict lasts until the breaker closes. It uses an existing field of the checkpoint, whose format is unchanged.
 
-**Test.** `tests/estimation/test_dead_buses.py`. The cluster case holds, with both alarms.
+**Test.** `tests/estimation/test_dead_buses.py`. The cluster case holds, with both alarms. Of 80 random openings inside substations
+(seeds from 410000), 45 rejected correct sensors before and 4 after; none had a false value.
 
-**Cost.** Not timed. Until the gateway's next live reading, it is still distrusted.
+**Cost.** One more solve in a search whose region has a suspected gateway with other readings than zeros, and one more kernel for each
+area and version. Neither was timed. With slow scans, the gateway is distrusted until the supplying flows have been scanned.
 
-Forty instances with a restarted gateway (`--networks held_out --faults reboot_zeros_and_open,reboot_zeros --fault-counts 1`, from seed
-371000) have the same failures and coverage before and after. Two of them give wrong answers, and were not diagnosed: 371018 has a false
-value for 4.1 s, and 371006 a false past state.
+**Open.** If the live bus has an unmetered load and an unmetered branch, neither test applies, and the substation stays unknown
+(`tests/known_bugs/test_dead_busbars.py`). A step of only some branches was not accepted, since any event nearby causes one. One
+case with a failover 1 s after the opening also stayed unknown.

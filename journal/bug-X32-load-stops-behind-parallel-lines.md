@@ -3,8 +3,16 @@
 **Found.** An independent, model-run test of the estimator fixes.
 There were four false `breaker_conflict` alarms, and after 14 s the live bus was unknown.
 
-**Cause.** By reading, `_trace_drop` follows the idle parallel branch back to the supply. Since 1732422 that also happens across ties.
+**Cause.** `_trace_drop` followed the idle parallel branch back to the supply, whose flows then ruled out a stopped load.
 
-**Open.** No fix has been tried. Undoing 1732422 would leave the bug within an area, and bring back X13.
+**Fix.** The trace does not enter the other bus of the branch whose flow has ended, unless that flow may have moved to the path that leads there.
 
-**Test.** tests/known_bugs/test_dead_busbars.py.
+**Failed attempt.** That alone let a tripped line with stuck statuses return to `closed` once the load behind its parallel line had
+stopped, because the angle difference vanished. Equal angles no longer confirm a branch that the flows have shown open.
+
+**Test.** `tests/estimation/test_ended_flows.py`. The cluster case holds.
+
+**Cost.** None was seen in 400 random scenarios and 70 generated instances.
+
+**Open.** No area sees the whole of an idle loop through three areas, so its breakers stay unknown
+(`tests/known_bugs/test_estimator_doubts.py`).

@@ -74,6 +74,16 @@ def test_a_hidden_opening_stays_doubted_after_a_gateway_outage(system):
     assert_no_errors_after(timeline, 3)
 
 
+@pytest.mark.parametrize("gateway_id", ["g2", "g5"])
+def test_a_hidden_opening_stays_doubted_while_its_flow_is_undetermined(gateway_id):
+    powers = [f"{part}{name}" for part in "pq" for name in (*LOADS, "3from", "3to", "2to", "4from", "8from")]
+    timeline = trip_with_stuck_statuses(create_ring_system(omitted=["v3", "v4", *powers]), 3)
+    timeline.advance(15)
+    timeline.silent_gateways = {gateway_id}
+    timeline.advance(7)
+    assert timeline.list_lasting_errors() == []
+
+
 def test_a_reclosing_ends_the_doubt_and_a_second_opening_renews_it(system):
     timeline = trip_with_stuck_statuses(system, CHORD_ID)
     timeline.advance(24)

@@ -1,14 +1,63 @@
 """A part of a gateway's points fails."""
 
+import pytest
+
 from gridtwin.model.sensors import Position
-from tests.estimation.timeline import Timeline, create_ring_system, list_flow_sensors
+from tests.estimation.test_dead_buses import assert_opening_is_observed
+from tests.estimation.timeline import GENERATORS, Timeline, create_ring_system, import_tables, list_flow_sensors
+
+
+def fail_input_card(timeline, gateway_bus_id=8):
+    timeline.advance(4)
+    timeline.filters |= dict.fromkeys(["v9", "p9", "q9", *list_flow_sensors(10)], lambda _: 0.0)
+    timeline.filters |= dict.fromkeys(["cb10from", "cb10to"], lambda _: Position.OPEN)
+    timeline.scan_gateway(gateway_bus_id)
 
 
 def test_failed_input_card_does_not_deenergize_a_live_bus():
     timeline = Timeline(create_ring_system(substation=(8, 9), omitted=("p8", "q8")))
-    timeline.advance(4)
-    timeline.filters |= dict.fromkeys(["v9", "p9", "q9", *list_flow_sensors(10)], lambda _: 0.0)
-    timeline.filters |= dict.fromkeys(["cb10from", "cb10to"], lambda _: Position.OPEN)
-    timeline.scan_gateway(8)
+    fail_input_card(timeline)
     timeline.advance(8)
+    assert not timeline.list_lasting_errors()
+
+
+@pytest.mark.parametrize("load_mw", [4, 20])
+def test_failed_input_card_is_not_confirmed_by_a_metered_bus(load_mw):
+    timeline = Timeline(create_ring_system(substation=(8, 9)))
+    timeline.change_load(9, load_mw - 20)
+    fail_input_card(timeline)
+    timeline.advance(18)
+    assert not timeline.list_lasting_errors()
+
+
+def test_failed_input_card_with_few_of_its_gateways_points_deenergizes_no_bus():
+    timeline = Timeline(create_ring_system(substation=(3, 7, 8, 9), omitted=("p8", "q8", "p10to", "q10to")))
+    fail_input_card(timeline, 3)
+    for duration_s in (16, 3):
+        timeline.advance(duration_s)
+        timeline.move_areas()
+    assert not timeline.list_lasting_errors()
+
+
+@pytest.mark.parametrize("is_real", [False, True])
+def test_flows_beyond_an_unmetered_coupler_tell_its_opening_from_a_failed_card(is_real):
+    """Buses 2 and 3 are one substation's busbars. No load is metered, so no reading determines the coupler's flow."""
+    rows = [f"v{bus},g{min(bus, 2)},voltage_pu,{bus},,0.002,periodic,," for bus in (1, 2, 3)]
+    rows += [f"cb2{side},g2,breaker,2,{side},,on_change,," for side in ("from", "to")]
+    for branch_id, side in ((1, "to"), (3, "from"), (4, "to"), (5, "to"), (6, "to")):
+        for kind in ("p_flow_mw", "q_flow_mvar"):
+            rows.append(f"{kind[0]}{branch_id},g2,{kind},{branch_id},{side},0.4,periodic,,")
+    supply = (1, 2, 0.004, 0.1, 0, 0)
+    lines = [supply, (2, 3, 0, 0.0005, 0, 0), (3, 4, 0.004, 0.05, 0, 0), *[supply] * 3]
+    timeline = Timeline(import_tables({1: (0, 0), 2: (60, 8), 3: (15, 3), 4: (30, 5)}, GENERATORS[:1], lines, rows, 1))
+    timeline.has_zero_clamp = True
+    timeline.advance(4)
+    if is_real:
+        timeline.switch_branch(2, False)
+        assert_opening_is_observed(timeline, timeline.advance(16), 2)
+    else:
+        timeline.filters |= dict.fromkeys(["v3", "p3", "q3"], lambda _: 0.0)
+        timeline.filters |= dict.fromkeys(["cb2from", "cb2to"], lambda _: Position.OPEN)
+        timeline.scan_gateway(2)
+        timeline.advance(16)
     assert not timeline.list_lasting_errors()

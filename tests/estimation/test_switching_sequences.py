@@ -157,6 +157,8 @@ def test_a_load_that_stops_behind_an_unmetered_line_discredits_no_gateway(omitte
         pytest.param(5194, None, id="a scan just before a reclose has stepped with the trip"),
         pytest.param(13054, 2, id="an operation precedes its scanned status by more than the spread of reports"),
         pytest.param(11080, 2, id="an idle generator behind an undecided breaker may be online"),
+        pytest.param(11020, 2, id="a feeder opens before its status is scanned"),
+        pytest.param(11109, 2, id="a feeder closes before its status is scanned"),
     ],
 )
 def test_older_scans_follow_combined_changes(seed, status_period_s):

@@ -12,8 +12,6 @@ from tests.estimation.test_switching_sequences import list_false_values, run_rap
     "seed",
     [
         pytest.param(10072, id="a trip and reclose between two status scans"),
-        pytest.param(11020, id="a feeder opens before its status is scanned"),
-        pytest.param(11109, id="a feeder closes before its status is scanned"),
     ],
 )
 def test_operation_between_status_scans_leaves_no_false_value(seed):

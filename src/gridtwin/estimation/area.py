@@ -61,7 +61,7 @@ from gridtwin.estimation.rounds import Change, Round
 from gridtwin.estimation.solver import convergence, critical, roots, sparse, starts
 from gridtwin.estimation.solver.structure_cache import RETAINED_STRUCTURE_COUNT, StructureCache
 from gridtwin.estimation.solver.variances import Variances
-from gridtwin.model.frame import NO_AGE_US, Frame
+from gridtwin.model.frame import NO_AGE_US, Frame, QuantityFlag
 from gridtwin.model.gateways import MAX_LATENESS_US
 from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.state import Label, State, create_unknown_state
@@ -254,7 +254,8 @@ class Area:
             expire_silent_gateways(tables, frame.gateway_age_us)
         self._operations.restore_change_ages(as_of_us)
         reports.void_doubted_reports(tables, frame.breakers, as_of_us, self._is_cold)
-        has_returned |= supply_steps.confirm_openings(tables, as_of_us) and self.explainer.has_distrusted_gateways
+        if supply_steps.update_opening_verdicts(tables, as_of_us):  # They only decide whether exact zeros count.
+            has_returned |= bool((tables.facts["flags"] & QuantityFlag.ZERO).any())
         cuts.void_possible_cuts(tables, tie_table, self._is_cold)
         steps.discount_hidden_steps(tables, tie_table, max(elapsed_us, 0))
         discount_expired_gateways(tables, frame.gateway_age_us)
@@ -333,6 +334,11 @@ class Area:
         evidence = self.explainer.collect_evidence(self._frame.gateway_age_us, self._failures.has_failed)
         injections = evidence.readings[self.tables.own_count : 2 * self.tables.own_count, 0]
         injections["capacity_change_mw"] = self._setting_changes.sum_capacity_changes()
+        ends = self.tables.ends
+        rows = np.flatnonzero((ends["breaker"] >= 0) & ~ends["is_override"])
+        ages_us = self._frame.breakers["evidence_age_us"][ends["breaker"][rows]]
+        evidence.ends["scan_age_us"] = 0
+        evidence.ends["scan_age_us"][rows] = ages_us * (ages_us > self._frame.gateway_age_us[ends["gateway"][rows]])
         changes = self._setting_changes.list_changes(self._loaded_at_us, self._frame.gateway_age_us)
         return evidence._replace(setting_changes=changes)
 

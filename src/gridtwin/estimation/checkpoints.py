@@ -18,7 +18,7 @@ from gridtwin.estimation.measurements.setting_changes import CHANGE_HISTORY_DTYP
 from gridtwin.estimation.network.layout import CLOSED, OPEN, UNREPORTED, Tables
 from gridtwin.estimation.network.operations import OperationHistory
 from gridtwin.estimation.network.reports import DOUBTED_DROP_MEMORY_US, has_dropped
-from gridtwin.estimation.network.supply_steps import is_opening_confirmed
+from gridtwin.estimation.network.supply_steps import UNTESTED, get_opening_verdict
 from gridtwin.estimation.parameters import MAX_CONFIRMATION_DELAY_US, STEP_MEMORY_US
 from gridtwin.model.catalog import get_sensor_keys, list_element_keys
 from gridtwin.model.sensors import SensorKind
@@ -123,8 +123,9 @@ def _select_records(
         is_default &= end.has_been_closed == (is_closed[index] and has_report) and not end.is_inferred_open
         is_default &= not (end.is_doubted or end.is_refuted or end.may_be_cut or past.changed_at_us > 0)
         is_default &= tables.branches[ends[index] // 2].plausible == 0 or end.report == UNREPORTED
+        is_default &= get_opening_verdict(end) == UNTESTED
         rows[count] = index
-        count += not is_default or as_of_us - end.confirmed_at_us < STEP_MEMORY_US or is_opening_confirmed(end)
+        count += not is_default or as_of_us - end.confirmed_at_us < STEP_MEMORY_US
     breaker_count = count
     for index in range(len(quantity_map)):
         target = quantity_map[index]

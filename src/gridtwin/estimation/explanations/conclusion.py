@@ -23,6 +23,7 @@ from gridtwin.estimation.explanations.protection import find_angle_conflicts, me
 from gridtwin.estimation.explanations.rivals import divide_rivals, measure_rival_variances
 from gridtwin.estimation.explanations.score import Analysis, Assumptions
 from gridtwin.estimation.explanations.search import Search, Steps
+from gridtwin.estimation.explanations.status_scans import measure_closing_variances
 from gridtwin.estimation.explanations.transformations import check_transformations
 from gridtwin.estimation.explanations.unknown_settings import find_estimated_settings
 from gridtwin.estimation.network.layout import (
@@ -157,8 +158,9 @@ def conclude_search(
     has_missing_load[layout.constrained_buses[[item.subject for item in shared if item.kind == Kind.LOAD]]] = True
     has_missing_load[layout.constrained_buses] |= connections.is_balance_free[layout.constrained_buses]
     lasting[region.bus_count + np.flatnonzero(connections.is_balance_free)] = np.inf
-    protection_variances[region.bus_count : 2 * region.bus_count] += connections.injection_variances[:, None]
-    is_affected = is_unexplained | (connections.injection_variances > 0) | hypotheses.has_unknown_shunt
+    injection_variances = connections.injection_variances + measure_closing_variances(region, hypotheses.evidence)
+    protection_variances[region.bus_count : 2 * region.bus_count] += injection_variances[:, None]
+    is_affected = is_unexplained | (injection_variances > 0) | hypotheses.has_unknown_shunt
     is_affected[layout.end_bus[2 * np.flatnonzero(hypotheses.has_unknown_tap)]] = True
     for hypothesis in disturbances - {KNOWN_CHANGE}:
         is_affected[hypotheses.find_buses(hypothesis)] = True

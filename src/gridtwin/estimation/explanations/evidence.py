@@ -75,7 +75,8 @@ END_DTYPE = np.dtype(
         ("may_have_opened", "?"),  # The area's doubt or an event of `alignment` says so, and no status does.
         ("is_aligned", "?"),  # `alignment` has accounted for what its operation did to the energized buses.
         ("has_unknown_tap", "?"),
-        ("is_opening_confirmed", "?"),  # The flows that supplied its branch have stepped. Padding in 0.3.0.
+        ("opening_verdict", "i1"),  # That of `supply_steps`. Padding in 0.3.0.
+        ("scan_age_us", "<i4"),  # Of a status that is older than its gateway's last report; else 0, as in 0.3.0.
     ],
     align=True,
 )

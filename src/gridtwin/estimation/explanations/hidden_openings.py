@@ -45,6 +45,8 @@ class HiddenOpeningDetector:
         """Of the latest change of a monitored injection at or beside each bus; 0 once a search has tested it."""
         self._doubted_branches: Int64Array = np.zeros(0, np.int64)
         """Those of the latest search, as indices in the system."""
+        self._invented_flow_branches: Int64Array = np.zeros(0, np.int64)
+        """Those of them whose flow matched the injections' departures from their schedules."""
 
     def list_suspected_buses(self, as_of_us: int) -> Int64Array:
         """The result includes the buses that await a search, since another worker would not see their steps."""
@@ -138,6 +140,11 @@ class HiddenOpeningDetector:
         noise_variances = (search.scorer.tolerances[branches] / parameters.EQUATION_TOLERANCE_RATIO) ** 2
         is_unconfirmed = flows[branches] ** 2 < parameters.SENSOR_COST * flow_variances
         is_unconfirmed &= flow_variances > parameters.SENSOR_COST * noise_variances
+        # So uncertain a flow refutes no opening that the injections have shown.
+        system_branches = region.ends[2 * branches] // 2
+        was_invented = was_doubted[branches] & np.isin(system_branches, self._invented_flow_branches)
+        is_invented |= is_unconfirmed & is_possible & was_invented
+        self._invented_flow_branches = system_branches[is_invented]
         is_unconfirmed &= find_near_branches(search, is_near)[branches]
         is_unconfirmed &= (step_hop_counts <= parameters.CLUSTER_HOP_COUNT).any(axis=1) | was_doubted[branches]
         is_doubted[branches] = is_invented | is_unconfirmed

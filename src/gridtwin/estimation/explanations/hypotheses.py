@@ -20,6 +20,7 @@ from gridtwin.estimation.explanations.score import Assumptions, Scorer
 from gridtwin.estimation.measurements.readings import MAX_READING_PU
 from gridtwin.estimation.network.layout import CLOSED, OPEN, UNREPORTED
 from gridtwin.estimation.network.physics import MAX_MAGNITUDE_PU
+from gridtwin.estimation.network.supply_steps import CONFIRMED, CONTRADICTED
 from gridtwin.model.frame import NO_AGE_US
 
 
@@ -129,6 +130,9 @@ class Hypotheses:
         has_failed = (zero_counts >= np.where(has_zero_voltage, 0.3, 1.0) * counts) & (
             zero_counts >= parameters.MIN_ZERO_COUNT
         )
+        # One input card may have a small share of the readings.
+        contradicted = self.branch_ends["gateway"][self.branch_ends["opening_verdict"] == CONTRADICTED]
+        has_failed |= has_zero_voltage & np.isin(np.arange(len(counts)), contradicted)
         # Where most readings repeat, the feed has no noise, and a gateway that repeats its readings is not frozen.
         is_static = np.bool_(2 * np.count_nonzero(readings["is_repeated"]) > len(gateways))
         has_repeats = np.bincount(gateways, readings["is_repeated"] & ~readings["is_zero"]) > 0
@@ -144,7 +148,7 @@ class Hypotheses:
 
     def _find_expected_zeros(self, suspects: Int64Array, is_static: bool) -> BoolArray:
         """Return the readings that must be zero, by other evidence than the zeros and the statuses of `suspects`."""
-        readings, is_confirmed = self.evidence.readings, self.branch_ends["is_opening_confirmed"].any(axis=1)
+        readings, is_confirmed = self.evidence.readings, (self.branch_ends["opening_verdict"] == CONFIRMED).any(axis=1)
         is_expected = find_expected_zeros(self.region, self.evidence, suspects, np.asarray(is_confirmed))[:, None]
         is_own = np.isin(self.gateways, suspects) & np.isfinite(readings["variance"])
         is_suspect = is_own & (readings["is_zero"] | (readings["is_repeated"] & (not is_static)))

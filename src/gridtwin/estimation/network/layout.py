@@ -136,7 +136,7 @@ END_DTYPE = np.dtype(
         ("switched_flow", "f4"),  # The estimated flow before that.
         ("opened_at_us", "i8"),  # 0 while it is closed.
         ("refuted_at_us", "i8"),
-        # When readings last showed it closed after a doubt, or `opened_at_us` once steps have confirmed that opening.
+        # When readings last showed it closed after a doubt, or `opened_at_us` times the verdict of `supply_steps`.
         ("confirmed_at_us", "i8"),
         ("silence_us", "i4"),  # The age of its report if its gateway is silent; otherwise 0.
         ("step_size", "f4"),  # Of the latest step in an injection nearby; 0 without one.

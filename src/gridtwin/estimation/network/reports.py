@@ -73,9 +73,17 @@ def is_presumed_closed(end: RecordArray) -> bool:
 
 
 @compile_helper
+def _get_current_flow(tables: Tables, index: int) -> Flow:
+    """Like `get_measured_flow`, but a scan from before the flow has ended at the far end determines nothing."""
+    flow, fact = get_measured_flow(tables, index), tables.facts[2 * (tables.flow_start + index)]
+    is_obsolete = fact.flags & _SCANNED != 0 and has_dropped(tables, index ^ 1, fact.time_us)
+    return (0.0, 0.0, math.inf, math.inf, flow[4]) if is_obsolete and is_refuted(flow[0], flow[2], 0.0) else flow
+
+
+@compile_helper
 def _may_be_open(tables: Tables, index: int) -> bool:
     """Return whether the readings of its branch permit an open breaker at end `index`."""
-    sent, received = get_measured_flow(tables, index & ~1), get_measured_flow(tables, index | 1)
+    sent, received = _get_current_flow(tables, index & ~1), _get_current_flow(tables, index | 1)
     possible = check_flows(tables.ends, tables.branches[index // 2], index // 2, sent, received)
     return bool(possible & ~(TO_CLOSED if index % 2 else FROM_CLOSED))
 
