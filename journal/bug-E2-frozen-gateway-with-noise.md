@@ -26,13 +26,29 @@ the fix, so those networks are no longer held out.
 over 5 s in both. One of the four, 360002, was fixed afterwards. Their coverage was 0.961 against 0.963. A distrusted gateway's values
 are unknown unless its neighbours determine them.
 
-**Still open.** No pair of true states was constructed for these, so none counts as undecidable.
+**Pairs of states.** The first state is the true one 5 s after the trip, with noise-free readings, and the frozen gateway's from the start of
+its freeze. The second is the reference estimator's fit of those readings with the branch closed, so it has no fault at all.
+
+| Seed | Largest difference of a reading, in sigmas | Sum of squares | Verdict |
+|---|---|---|---|
+| 200304, 420001 | 0.0, 0.5 | 0, 1 | Undecidable |
+| 201254, 420016, 420052, 201748 | 1.1, 2.2, 2.8, 1.3 | 29, 21, 23, 43 | Each reading is within its noise. Averaging over time was not tried. |
+| 360014 | 2.2 | 121 | Decidable from all readings together |
+| 200019, 200931, 200228 | 10.6, 15.0, 11.3 | 583, 1542, 201 | Decidable at the nominal sigmas |
+
+**The checker does not exempt some of these, by a defect.** Its reference replaces the meters of a bus without injection by a constraint with a
+sigma of 0.001 MW. For a more accurate meter, `Pocket._estimate` then takes the floor of 1% as the residual's variance. In 201254 the only
+contradictions are two such readings of 0.00025 and 0.00024, with a sigma of 0.00025; those of 200304 are at such meters too. The checker was left
+unchanged, because the correction would exempt more.
+
+**Still open.**
 
 | Seeds | Observation |
 |---|---|
-| 200304, 201254, 360014 | A feeder of at most 0.4 MW trips, and no misfit lasts in the estimator. The checker's reference finds one at the meters of buses without injection. |
-| 200019, 200931, 200532, 201748 | Discarding the gateway gains about as much as its redundancy, or no hypothesis is needed. In the first three a second fault is near. |
-| 360006 | The two readings that show the trip are blamed as faulty sensors, because they have stepped. A frozen rival for every stepped sensor was not tried: it would distrust a gateway for each sensor fault. |
+| 200019, 200931 | The gateways that show the trip are noisy, so their steps are revoked and their misfits are no symptom. |
+| 200532 | A feeder of 0.014 MW trips near a load that the model lacks. |
+| 360014 | All gateways scan, and the misfit is found after 6.7 s. |
+| 360006 | The two readings that show the trip are blamed as faulty sensors. |
 | 200228 | The gateway scans every 10 s, and is found after 8 s. |
 | 200114, 201900 | See the failed attempts. The second passed in the last run. |
 | 200608 | The other end's status is stuck too. |

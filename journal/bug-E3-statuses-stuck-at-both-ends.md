@@ -18,7 +18,8 @@ discarded, so the readings fitted the `open`: unmetered load buses supplied the 
 closed. The coverage of that seed rose from 0.958 to 0.996. Counting the discarded gateway's `open` as a second source was suspected first, but an
 opening that no reading can check is shown on one source too.
 
-**Still open.** In 330072 one of two unmeasured parallel lines trips with 330 MW. In four searches from 3 s to 10 s, the sums of squares with
-that line open and closed differ by less than 0.1. Searches have no angle readings; the checker's reference finds those of one bus up to 0.34
-degrees off, in both directions, while loads ramp. Whether they show the trip was not determined. In 350124 a gateway inverts its statuses during
-a blackout, where no flow can refute them. No fix was tried for either.
+**Undecidable.** In 330072 one of two unmeasured parallel lines trips with 330 MW. The reference estimator's fit with that line closed reproduces
+all 1,200 noise-free readings of the true state, angles included, within 0.1 sigma. The same holds for 421027 with only this fault. Neither is
+exempt, because the checker finds other readings nearby that contradict, while loads ramp. The angle readings were wrongly thought to show the trip.
+
+**Still open.** In 350124 a gateway inverts its statuses during a blackout, where no flow can refute them. No fix was tried.
