@@ -1,13 +1,21 @@
 """Later clock steps and restarts change no verdict."""
 
 import asyncio
+import contextlib
+import itertools
+import math
+from types import SimpleNamespace
+from unittest.mock import Mock
 
+import numpy as np
 import pytest
 
-from gridtwin.client.spool import Spool
+from gridtwin.client.gateway_clock import GatewayClock
+from gridtwin.client.spool import Spool, create_record
+from gridtwin.protocol.batch import create_batches, decode_batch
 from tests.ingest.harness import TIMEOUT_S, AdjustableClock, start_shard
 from tests.ingest.test_clock_evidence import replay_spool
-from tests.ingest.test_clock_verdicts import gateway_machine, pause_machine, read_qualities
+from tests.ingest.test_clock_verdicts import SLOW, gateway_machine, pause_machine, read_qualities, simulate_reboot
 
 __all__ = ["gateway_machine"]
 
@@ -56,3 +64,64 @@ async def test_restarts_keep_the_period_of_a_later_spool_segment(tmp_path, gatew
         spool.close()
         await replay_spool(shard)
         assert read_qualities(shard) == {1: 0, 2: 0}
+
+
+@pytest.mark.parametrize("reboots", [False, True])
+async def test_a_late_reading_does_not_make_its_batch_good_after_a_pause(shard, gateway_machine, monkeypatch, reboots):
+    async with shard.create_client(clock=gateway_machine, spool_directory=shard.spool_directory) as client:
+        client.report("v", 1.0, time_us := gateway_machine())
+        await client.drain(TIMEOUT_S)
+        client.disconnect()
+        await asyncio.sleep(1.3)
+        pause_machine(gateway_machine, 2)
+        client.report("v", 1.0, time_us)
+        client.report("v", 2.0)
+    segments = {path: path.read_bytes() for path in shard.spool_directory.glob("*.spool")}
+    await replay_spool(shard, gateway_machine)
+    if reboots:
+        for path, data in segments.items():  # The process has ended before the segment's last acknowledgement.
+            path.write_bytes(data)
+        simulate_reboot(monkeypatch)
+        await replay_spool(shard)
+    assert read_qualities(shard) == {1: 0, 2: SLOW}
+
+
+@pytest.mark.parametrize("errors_s", list(itertools.product([-3, 0, 3], repeat=3)))
+@pytest.mark.parametrize(("last_s", "has_claim"), [(14, False), (20, False), (14, True), (20, True)])
+def test_a_restart_changes_no_verdict_of_late_readings(tmp_path, monkeypatch, errors_s, last_s, has_claim):
+    """The clock has `errors_s` at 0, 10 and 30 s. Readings from 5 s to `last_s` are reported and spooled at 20 s."""
+    origin_us, now = 1_800_000_000 * 10**6, SimpleNamespace(time_us=0)
+    monkeypatch.setattr("gridtwin.client.gateway_clock.get_monotonic_time_us", lambda: now.time_us)
+    clock = GatewayClock(lambda: origin_us + now.time_us, math.inf)
+    for now.time_us, error_s in zip((0, 10**7), errors_s, strict=False):
+        clock.record_cluster_time(clock.read_time_us() - error_s * 10**6, now.time_us)
+    now.time_us = 20 * 10**6
+    (batch,) = create_batches(0, origin_us + np.arange(5, last_s + 1) * 10**6, 1.0)
+    if has_claim:
+        batch.reported_from_us, batch.reported_until_us = batch.base_time_us, origin_us + last_s * 10**6
+    stamp = clock.find_stamp(batch)
+    with contextlib.closing(Spool(tmp_path, "gw-a")) as spool:
+        spool.write_batches([create_record(batch, stamp)])
+    with contextlib.closing(Spool(tmp_path, "gw-a")) as spool:
+        next_clock = GatewayClock(clock.read_time_us, math.inf)
+        next_clock.adopt_stamps(spool.recovered_stamps, None)
+        spooled_batch = spool.read_batch(spool.recovered[0])
+    now.time_us = 30 * 10**6
+    for item in (clock, next_clock):
+        item.record_cluster_time(clock.read_time_us() - errors_s[2] * 10**6, now.time_us)
+    expected = decode_batch(clock.encode_batch(batch, 1, stamp))
+    assert decode_batch(next_clock.encode_batch(spooled_batch, 1, spool.recovered_stamps[0])) == expected
+    assert any(errors_s) or bytes(expected.body) == bytes(batch.body)
+
+
+async def test_close_spools_the_unacknowledged_batches_if_its_flush_fails(shard, monkeypatch):
+    async with shard.create_client(spool_directory=shard.spool_directory) as client:
+        client.disconnect()
+        client.report("v", 1.0)
+        client.flush()
+        client.report("v", 2.0)
+        monkeypatch.setattr(client._clock, "read_time_us", Mock(side_effect=OSError("the clock is unreadable")))
+        with pytest.raises(OSError, match="unreadable"):
+            await client.close()
+    await replay_spool(shard)
+    assert read_qualities(shard) == {1: 0, 2: 0}

@@ -263,7 +263,7 @@ class GatewayClient:
             self._first_refused_us = self._last_refused_us = 0
         self._advance_time()
         previous_us = self._reported_until_us
-        stamp = self._clock.find_stamp(Batch(b"", base_time_us, 0, reported_until_us))
+        stamp = self._clock.find_stamp(Batch(body, base_time_us, 0, reported_until_us))
         if len(body) <= MAX_BODY_SIZE and 0 < previous_us <= reported_until_us:
             self._reported_until_us = reported_until_us
             self._delivery.submit_live(Batch(body, base_time_us, previous_us, reported_until_us, token), stamp)
@@ -289,12 +289,10 @@ class GatewayClient:
             return
         if self._flush_timer is not None:
             self._flush_timer.cancel()
-        if self._buffer is not None and len(self._buffer):
-            self.flush()
-        self._is_closed = True
         delivery = self._delivery
-        deadline_s = time.monotonic() + timeout_s
         try:
+            self._stop_reporting()
+            deadline_s = time.monotonic() + timeout_s
             while delivery.unacknowledged_count and delivery.live.link.is_open and time.monotonic() < deadline_s:
                 await asyncio.sleep(TICK_INTERVAL_S)
         finally:
@@ -302,6 +300,16 @@ class GatewayClient:
             if self._ticker is not None:
                 self._ticker.deliveries.discard(delivery)
             await self._close_spool()
+
+    def _stop_reporting(self) -> None:
+        try:
+            if self._buffer is not None and len(self._buffer):
+                self.flush()
+        except BaseException:  # For example, `clock` has raised it. The buffered readings have their times already.
+            self._submit_readings(self._clock.time_us, self._clock.create_stamp(), False)
+            raise
+        finally:
+            self._is_closed = True
 
     async def _close_spool(self) -> None:
         if self._spool is None:
@@ -362,16 +370,13 @@ class GatewayClient:
         for batch, source in other:
             is_live = -MAX_CLOCK_LEAD_US <= now_us - batch.base_time_us <= MAX_READING_AGE_US
             submit = self._delivery.submit_live if is_live else self._delivery.submit_replay
-            submit(batch, derive_stamp(stamp, source, batch.base_time_us))
+            submit(batch, derive_stamp(stamp, source, batch))
         if not claimed and not needs_heartbeat:
             return
         # The verdict on the gateway's clock decides whether the claim of the last part counts.
         if not claimed or claimed[-1][1] != TimeSource.GATEWAY:
             claimed.append((Batch(b"", now_us), TimeSource.GATEWAY))
-        parts = [
-            (batch, derive_stamp(stamp, source, batch.base_time_us if source == TimeSource.OTHER else now_us))
-            for batch, source in claimed
-        ]
+        parts = [(batch, derive_stamp(stamp, source, batch, now_us)) for batch, source in claimed]
         self._submit_parts(parts, now_us)
 
     def _submit_parts(self, parts: list[tuple[Batch, ClockStamp]], reported_until_us: int) -> None:

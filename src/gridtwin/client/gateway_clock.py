@@ -165,19 +165,23 @@ class GatewayClock:
         epoch = self.epoch
         return ClockStamp(self._offset_us, monotonic_us=self._monotonic_us, period=epoch.period, epoch=epoch)
 
-    def derive_stamp(self, stamp: ClockStamp, source: TimeSource, base_time_us: int) -> ClockStamp:
-        """Return the stamp for a batch with `base_time_us` that was reported at the time of `stamp`."""
+    def derive_stamp(self, stamp: ClockStamp, source: TimeSource, batch: Batch, until_us: int = 0) -> ClockStamp:
+        """Return the stamp for `batch`, which was reported at the time of `stamp`. Its claim ends at `until_us`."""
         assert stamp.offset_us is not None
         assert stamp.epoch is not None
         offset_us, monotonic_us, period = stamp.offset_us, stamp.monotonic_us, stamp.period
         derived = ClockStamp(offset_us, source, monotonic_us=monotonic_us, period=period, epoch=stamp.epoch)
-        late_until_us = monotonic_us + offset_us - MAX_CLOCK_LEAD_US - 1
+        late_until_us = stamp.compute_late_until_us()
         if source == TimeSource.OTHER:
-            derived.offset_us = base_time_us - monotonic_us
+            derived.offset_us = batch.base_time_us - monotonic_us
             if derived.offset_us - offset_us > MAX_CLOCK_LEAD_US:  # Either of the two clocks may be the wrong one.
                 self.next_sample_s = min(self.next_sample_s, self._sampled_s + MIN_SAMPLE_INTERVAL_S)
-        elif base_time_us <= late_until_us:
-            derived = derived.backdate_stamp(base_time_us)
+        elif (time_us := until_us or batch.base_time_us) <= late_until_us:
+            # The spool keeps only the stamp's period, so no reading may be from a later one, which can still be open.
+            span_us = int(np.frombuffer(batch.body, READING_DTYPE)["stamp"].max(initial=0)) >> 8
+            time_us = max(time_us, batch.base_time_us + span_us)
+            if time_us <= late_until_us:
+                derived = derived.backdate_stamp(time_us)
         if source == TimeSource.GATEWAY:
             derived.late_until_us = late_until_us
         return derived
@@ -189,8 +193,8 @@ class GatewayClock:
         age_us = stamp.monotonic_us + self._offset_us - time_us
         max_lead_us = MAX_CLOCK_LEAD_US if batch.reported_until_us else MAX_JITTER_US
         if time_us < self.epoch.start_us or age_us < -max_lead_us:
-            return self.derive_stamp(stamp, TimeSource.OTHER, batch.base_time_us)
-        return self.derive_stamp(stamp, TimeSource.GATEWAY, time_us)
+            return self.derive_stamp(stamp, TimeSource.OTHER, batch)
+        return self.derive_stamp(stamp, TimeSource.GATEWAY, batch, batch.reported_until_us and time_us)
 
     def encode_batch(self, batch: Batch, batch_id: int, stamp: ClockStamp | None) -> bytes:
         """Return the message for `batch`, with its readings flagged if their clock was wrong.
@@ -230,6 +234,8 @@ def judge_late_readings(batch: Batch, stamp: ClockStamp, max_extrapolation_us: f
         earlier = stamp.backdate_stamp(time_us)
         period = earlier.period
         assert period is not None
+        if stamp.epoch is None and time_us <= period.start_time_us:
+            return stamp.spooled_status, False, stamp
         if period is stamp.period:
             earlier.final_status, earlier.reported_until_us = stamp.final_status, stamp.reported_until_us
         if period.is_acknowledged(time_us):

@@ -75,6 +75,8 @@ class ClockPeriod:
     """The first and the last event time of the batches that were sent as good and acknowledged."""
     stored_until_us: int | None = None
     """The end of the gateway's newest stored claim, from a Welcome after `end` showed a wrong clock."""
+    start_time_us: int = 0
+    """Event times up to this one belong to earlier periods of the epoch."""
 
     def is_acknowledged(self, time_us: int) -> bool:
         return self.acknowledged_us is not None and self.acknowledged_us[0] <= time_us <= self.acknowledged_us[1]
@@ -97,12 +99,12 @@ class ClockEpoch:
         """Successive periods with one status are merged, so that a stable clock needs one entry."""
         period, periods = self.period, self.earlier_periods
         if periods:
-            merged = replace(period, start=periods[-1].start)
+            merged = replace(period, start=periods[-1].start, start_time_us=periods[-1].start_time_us)
             if len({*periods[-1].list_statuses(), *period.list_statuses(), *merged.list_statuses()}) == 1:
                 periods.pop()
                 period = merged
         periods.append(period)
-        self.period = ClockPeriod(period.offset_us, sample)
+        self.period = ClockPeriod(period.offset_us, sample, start_time_us=sample.monotonic_us + period.offset_us)
 
     def find_period(self, time_us: int) -> ClockPeriod:
         for period in self.earlier_periods:
@@ -128,6 +130,8 @@ class ClockStamp:
     """The end of the batch's claim, or 0."""
     late_until_us: int = 0
     """Readings up to this event time were over 1 s old when reported, so each is judged by its own time."""
+    spooled_status: ClockStatus = ClockStatus.UNVERIFIED
+    """Without `epoch`, it applies to the late readings from before `period`, in addition to their spooled flags."""
 
     def list_samples(self) -> tuple[ClockSample | None, ClockSample | None]:
         start, end = (self.period.start, self.period.end) if self.period else (None, None)
@@ -156,10 +160,15 @@ class ClockStamp:
             may_be_sent |= period.start.compute_status(offset_us) == ClockStatus.CORRECT
         return may_be_sent and self.reported_until_us <= period.stored_until_us
 
+    def compute_late_until_us(self) -> int:
+        """Return the newest event time that is late at the time of this stamp."""
+        assert self.offset_us is not None
+        return self.monotonic_us + self.offset_us - MAX_CLOCK_LEAD_US - 1
+
     def backdate_stamp(self, time_us: int) -> "ClockStamp":
         """Return the stamp for the earlier moment of this epoch at which the clock showed `time_us`."""
-        assert self.epoch is not None
-        period = self.epoch.find_period(time_us)
+        period = self.period if self.epoch is None else self.epoch.find_period(time_us)
+        assert period is not None
         offset_us = self.offset_us if period is self.period and self.offset_us is not None else period.offset_us
         return ClockStamp(offset_us, self.source, monotonic_us=time_us - offset_us, period=period, epoch=self.epoch)
 

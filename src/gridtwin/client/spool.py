@@ -48,6 +48,8 @@ _PERIOD_FIELDS = struct.Struct("<Iq")
 _PERIOD_FIELDS_OFFSET = 12
 _IS_FINAL = 0x80
 """In a record's flags: its status is the stamp's `final_status`."""
+_IS_BACKDATED = 0x40
+"""In a record's flags: the stamp has the time of the batch's end, which was already late when it was reported."""
 
 logger = structlog.get_logger()
 
@@ -69,16 +71,20 @@ class SpoolRecord(NamedTuple):
     is_final: bool
     monotonic_us: int = 0
     period: ClockPeriod | None = None
+    is_backdated: bool = False
 
 
 def create_record(batch: Batch, stamp: ClockStamp | None) -> SpoolRecord | Batch:
     """Call it in the thread that uses the gateway's clock."""
     if stamp is None:
         return batch
+    final_stamp = stamp.finalize_status()
     if (judged := judge_late_readings(batch, stamp)) is not None:
-        return SpoolRecord(judged, ClockStamp(None, final_status=ClockStatus.CORRECT), True)
+        # Each reading has its own flag now. The record's status must add none, but a later sample can.
+        batch, final_stamp.final_status = judged, ClockStatus.CORRECT
     is_final = stamp.final_status != ClockStatus.UNVERIFIED
-    return SpoolRecord(batch, stamp.finalize_status(), is_final, stamp.monotonic_us, stamp.period)
+    is_backdated = stamp.late_until_us > 0 and stamp.late_until_us > stamp.compute_late_until_us()
+    return SpoolRecord(batch, final_stamp, is_final, stamp.monotonic_us, stamp.period, is_backdated)
 
 
 class _Identity(msgspec.Struct):
@@ -252,7 +258,7 @@ def _encode_message(record: SpoolRecord | Batch, period_ids: dict[ClockPeriod | 
         return encode_batch(record, 0, 0)
     stamp = record.stamp
     boot_id = 0 if stamp.offset_us is None else read_boot_id()
-    flags = stamp.source << 8 | _IS_FINAL * record.is_final | stamp.final_status
+    flags = stamp.source << 8 | _IS_FINAL * record.is_final | _IS_BACKDATED * record.is_backdated | stamp.final_status
     message = bytearray(encode_batch(record.batch, boot_id, stamp.offset_us or 0, flags))
     period_id = 0 if stamp.offset_us is None else period_ids.get(record.period, 0)
     _PERIOD_FIELDS.pack_into(message, _PERIOD_FIELDS_OFFSET, period_id, record.monotonic_us)
@@ -261,7 +267,7 @@ def _encode_message(record: SpoolRecord | Batch, period_ids: dict[ClockPeriod | 
 
 def _decode_stamp(data: bytes, offset: int, periods: PeriodFile) -> ClockStamp | None:
     _, _, _, flags, boot_id, *_, reported_until_us, offset_us = HEADER.unpack_from(data, offset)
-    source, status = divmod(flags & ~_IS_FINAL, 1 << 8)
+    source, status = divmod(flags & ~(_IS_FINAL | _IS_BACKDATED), 1 << 8)
     if status not in list(ClockStatus) or source not in list(TimeSource):
         return None
     is_same_boot = boot_id and boot_id == read_boot_id()
@@ -271,6 +277,11 @@ def _decode_stamp(data: bytes, offset: int, periods: PeriodFile) -> ClockStamp |
         stamp.period, stamp.reported_until_us = period, reported_until_us
         if not flags & _IS_FINAL:
             stamp.final_status = ClockStatus.UNVERIFIED
+        if source == TimeSource.GATEWAY:
+            stamp.late_until_us = monotonic_us + offset_us if flags & _IS_BACKDATED else stamp.compute_late_until_us()
+            stamp.spooled_status = ClockStatus(status)
+            if status != ClockStatus.UNVERIFIED:  # A period that has ended judges each reading, also after a reboot.
+                return stamp
     return stamp if is_same_boot else ClockStamp(None, stamp.source, stamp.compute_status())
 
 
