@@ -8,14 +8,24 @@ The past state was closed, while the live one stayed `open, inferred`.
 **Fix.** It also compares the frame of that time at the version's cut and at the head's. A pass now fetches all event times first, and so waits
 for one head instead of one for each report and gateway, and estimates each time and area once.
 
-That alone passed the test but not the first case: there, the past state at the exact time of the readings kept the report, while one 200 ms later
-refuted it. The reason was not found. The review therefore also tests a state 0.3 s later; only that case covers this.
-
 **Test.** `test_late_flows_of_gateways_with_timely_heartbeats_overrule_a_report`.
 
-**Cost.** Two past frames of one area whenever a gateway at an applied report falls silent, and two past states for each review.
+**Cost.** Two past frames of one area whenever a gateway at an applied report falls silent, and one past state for each review.
 
 **Remains**, by reading. Only the time of a gateway's newest reading is reviewed, so timely readings of its other sensors hide late flows.
 
-In one cluster case with ten other reports, eight of them wrong, late flows still did not overrule a report within 35 s. The past state at their time
-keeps the report too. The cause was not found, and the case has no test.
+## Readings without claims
+
+The control case, without heartbeats, still kept its report, in the past state too: 0 MW beside two meters that read 47 MW.
+
+**Cause.** A regression of 84971ba. The estimator widens the variances of slowly scanned readings that outlast their gateway, but it tested only
+the age of the gateway's reported interval. A batch need not claim one. Current readings of such a gateway got a sigma of 33 MW instead of 0.5 MW,
+live too, and could refute nothing. Replaying the cluster's frames through the estimator, with one field changed at a time, showed it.
+
+**Fix.** The reading itself must be over 5 s old.
+
+**Wrong guesses.** That the other wrong reports had exhausted the search; one report is enough. And a second review 0.3 s after the readings:
+it helped only where a claim happened to start in between, and is removed.
+
+**Test.** tests/estimation/test_unclaimed_readings.py. `test_a_scanned_reading_loses_weight_once_its_gateway_has_expired` had readings of age 0 from a gateway
+that was silent for 6 s; they now have the gateway's age.

@@ -160,6 +160,7 @@ def test_a_scanned_reading_loses_weight_once_its_gateway_has_expired(system, age
     frames = case.get_frames()
     for frame in frames:
         frame.quantities["flags"] |= np.uint8(QuantityFlag.SCANNED)
+        frame.quantities["newest_age_us"] = frame.quantities["oldest_age_us"] = age_us
     before = estimate_frames(system, frames, case.as_of_us).buses["sigma"][bus, 2]
     for frame in frames:
         frame.gateway_age_us[:] = age_us

@@ -25,8 +25,6 @@ from gridtwin.versions.overruling import Contradiction, find_contradictions, mar
 from gridtwin.versions.reader import VersionReader, decode_area
 
 REVIEW_INTERVAL_S = 1.0
-SECOND_REVIEW_OFFSET_US = 300_000
-"""A state at the very time of the readings may not refute a report yet. At this offset their gateway is current."""
 MAX_PAUSE_S = 20.0
 PAUSE_FACTOR = 4
 """Each pass is followed by a pause of this multiple of its duration, which leaves the node to its queries."""
@@ -117,12 +115,11 @@ class LateFlowReviewer:
                 continue
             gateway_row = gateway - int(system.partition.gateway_start[gateway_area])
             if not await self._has_version_used(head, gateway_area, gateway_row, time_us):
-                for as_of_us in (time_us, time_us + SECOND_REVIEW_OFFSET_US):
-                    if (as_of_us, area) not in contradictions:
-                        contradictions[as_of_us, area] = await self._find_contradictions(system, head, as_of_us, area)
-                    for item in contradictions[as_of_us, area]:
-                        if item.is_final and item.sensor_index == system.breakers.sensor_index[breaker]:
-                            await mark_report(self._queries, item, as_of_us)
+                if (time_us, area) not in contradictions:
+                    contradictions[time_us, area] = await self._find_contradictions(system, head, time_us, area)
+                for item in contradictions[time_us, area]:
+                    if item.is_final and item.sensor_index == system.breakers.sensor_index[breaker]:
+                        await mark_report(self._queries, item, time_us)
             reviewed_us[gateway] = time_us
 
     async def _find_contradictions(

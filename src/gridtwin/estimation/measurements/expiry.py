@@ -36,6 +36,7 @@ def discount_expired_gateways(tables: Tables, gateway_age_us: IndexArray) -> Non
     rows, history = tables.rows, tables.history
     present = np.flatnonzero(rows["reading_weight"] > 0)
     present = present[gateway_age_us[history["gateway"][present]] > MAX_READING_AGE_US]
+    present = present[rows["age_us"][present] > MAX_READING_AGE_US]  # A gateway may send readings without claims.
     if len(present) == 0:
         return
     gateways, sizes = history["gateway"][present], np.abs(rows["measured"][present])
