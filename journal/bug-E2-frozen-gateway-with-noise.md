@@ -57,3 +57,9 @@ A check with correct telemetry found a good scanned gateway distrusted after onl
 (`run_rapid_sequence(586)` in `tests/estimation/test_switching_sequences.py`).
 
 The suspicions are not in a checkpoint, so a worker that takes over the area must find them again.
+
+**An attempt that was not adopted.** The sensors that show a trip can be blamed instead: as bad meters (360006, 420004), a noisy gateway (420013)
+or a false opening (420006). A later change can also clear a gateway that was found (422072, 200912). Giving those faults a freeze as their rival,
+and keeping a gateway distrusted for 13 s once it was blamed for 2.35 s, mended all six. But of 50 other instances with this fault, from seed
+420100, 9 had a wrong answer for 10, the false value of 420112 lasted 2.3 s for 1.1 s, and the coverage of 420140 fell from 0.953 to 0.905. The mean
+coverage fell from 0.9571 to 0.9562, and with correct telemetry from 0.9864 to 0.9856 (32 instances).

@@ -49,6 +49,13 @@ async def test_a_random_instance_keeps_the_promises(seed, failure):
     assert failure not in result.list_failures(), result.examples
 
 
+@mark_open_bug("E2: the sensors or the status that show a trip are blamed instead of the frozen gateway")
+@pytest.mark.parametrize("seed", [360006, 420006])
+async def test_a_trip_that_only_neighbours_show_gives_no_wrong_breaker(seed):
+    result = await replay_seed(seed, faults=["frozen_with_noise"], fault_counts=[1])
+    assert "wrong_breaker" not in result.list_failures(), result.examples
+
+
 @mark_open_bug("E7: wrong connections fit as one bad meter, or as a failed gateway")
 @pytest.mark.parametrize(("fault", "seed"), [("wrong_connection", 305), ("busbar_split", 209)])
 async def test_wrong_connections_give_no_false_value(fault, seed):
