@@ -12,12 +12,27 @@ import pytest
 
 from gridtwin.client.gateway_clock import GatewayClock
 from gridtwin.client.spool import Spool, create_record
-from gridtwin.protocol.batch import create_batches, decode_batch
+from gridtwin.protocol.batch import READING_DTYPE, create_batches, decode_batch
 from tests.ingest.harness import TIMEOUT_S, AdjustableClock, start_shard
 from tests.ingest.test_clock_evidence import replay_spool
 from tests.ingest.test_clock_verdicts import SLOW, gateway_machine, pause_machine, read_qualities, simulate_reboot
 
 __all__ = ["gateway_machine"]
+
+ORIGIN_US = 1_800_000_000 * 10**6
+
+
+@pytest.fixture
+def monotonic_clock(monkeypatch):
+    """`offset_us` is the sum of the wall clock's steps."""
+    clock = SimpleNamespace(time_us=0, offset_us=0)
+    monkeypatch.setattr("gridtwin.client.gateway_clock.get_monotonic_time_us", lambda: clock.time_us)
+    return clock
+
+
+def list_qualities(clock, batch, stamp):
+    body = decode_batch(clock.encode_batch(batch, 1, stamp)).body
+    return (np.frombuffer(body, READING_DTYPE)["stamp"] & 0xFF).tolist()
 
 
 async def test_later_small_steps_do_not_flag_a_late_reading(tmp_path):
@@ -88,17 +103,15 @@ async def test_a_late_reading_does_not_make_its_batch_good_after_a_pause(shard, 
 
 @pytest.mark.parametrize("errors_s", list(itertools.product([-3, 0, 3], repeat=3)))
 @pytest.mark.parametrize(("last_s", "has_claim"), [(14, False), (20, False), (14, True), (20, True)])
-def test_a_restart_changes_no_verdict_of_late_readings(tmp_path, monkeypatch, errors_s, last_s, has_claim):
+def test_a_restart_changes_no_verdict_of_late_readings(tmp_path, monotonic_clock, errors_s, last_s, has_claim):
     """The clock has `errors_s` at 0, 10 and 30 s. Readings from 5 s to `last_s` are reported and spooled at 20 s."""
-    origin_us, now = 1_800_000_000 * 10**6, SimpleNamespace(time_us=0)
-    monkeypatch.setattr("gridtwin.client.gateway_clock.get_monotonic_time_us", lambda: now.time_us)
-    clock = GatewayClock(lambda: origin_us + now.time_us, math.inf)
-    for now.time_us, error_s in zip((0, 10**7), errors_s, strict=False):
-        clock.record_cluster_time(clock.read_time_us() - error_s * 10**6, now.time_us)
-    now.time_us = 20 * 10**6
-    (batch,) = create_batches(0, origin_us + np.arange(5, last_s + 1) * 10**6, 1.0)
+    clock = GatewayClock(lambda: ORIGIN_US + monotonic_clock.time_us, math.inf)
+    for monotonic_clock.time_us, error_s in zip((0, 10**7), errors_s, strict=False):
+        clock.record_cluster_time(clock.read_time_us() - error_s * 10**6, monotonic_clock.time_us)
+    monotonic_clock.time_us = 20 * 10**6
+    (batch,) = create_batches(0, ORIGIN_US + np.arange(5, last_s + 1) * 10**6, 1.0)
     if has_claim:
-        batch.reported_from_us, batch.reported_until_us = batch.base_time_us, origin_us + last_s * 10**6
+        batch.reported_from_us, batch.reported_until_us = batch.base_time_us, ORIGIN_US + last_s * 10**6
     stamp = clock.find_stamp(batch)
     with contextlib.closing(Spool(tmp_path, "gw-a")) as spool:
         spool.write_batches([create_record(batch, stamp)])
@@ -106,9 +119,9 @@ def test_a_restart_changes_no_verdict_of_late_readings(tmp_path, monkeypatch, er
         next_clock = GatewayClock(clock.read_time_us, math.inf)
         next_clock.adopt_stamps(spool.recovered_stamps, None)
         spooled_batch = spool.read_batch(spool.recovered[0])
-    now.time_us = 30 * 10**6
+    monotonic_clock.time_us = 30 * 10**6
     for item in (clock, next_clock):
-        item.record_cluster_time(clock.read_time_us() - errors_s[2] * 10**6, now.time_us)
+        item.record_cluster_time(clock.read_time_us() - errors_s[2] * 10**6, monotonic_clock.time_us)
     expected = decode_batch(clock.encode_batch(batch, 1, stamp))
     assert decode_batch(next_clock.encode_batch(spooled_batch, 1, spool.recovered_stamps[0])) == expected
     assert any(errors_s) or bytes(expected.body) == bytes(batch.body)
@@ -125,3 +138,34 @@ async def test_close_spools_the_unacknowledged_batches_if_its_flush_fails(shard,
             await client.close()
     await replay_spool(shard)
     assert read_qualities(shard) == {1: 0, 2: 0}
+
+
+def test_small_steps_do_not_flag_an_earlier_late_reading_after_several_samples(monotonic_clock):
+    clock = GatewayClock(lambda: ORIGIN_US + monotonic_clock.time_us + monotonic_clock.offset_us, math.inf)
+    clock.record_cluster_time(ORIGIN_US, 0)
+    monotonic_clock.time_us = 5 * 10**6
+    (batch,) = create_batches(0, ORIGIN_US + np.array([3, 5]) * 10**6, 1.0)
+    stamp = clock.find_stamp(batch)
+    for monotonic_clock.time_us, monotonic_clock.offset_us in ((20 * 10**6, -600_000), (22 * 10**6, -1_200_000)):
+        clock.advance_time()
+    for monotonic_clock.time_us in range(25 * 10**6, 29 * 10**6, 10**6):
+        clock.record_cluster_time(ORIGIN_US + monotonic_clock.time_us, monotonic_clock.time_us)
+        assert clock.is_wrong
+        assert list_qualities(clock, batch, stamp) == [0, 0]
+        assert list_qualities(clock, batch, clock.find_stamp(batch)) == [0, 0]
+
+
+@pytest.mark.parametrize("drift_rate", [-100e-6, 100e-6])
+def test_a_clock_that_small_steps_keep_correct_flags_no_history(monotonic_clock, drift_rate):
+    """In an outage of 8 h, a step corrects the oscillator's drift every 10 minutes. The history is reported later."""
+    clock = GatewayClock(lambda: ORIGIN_US + monotonic_clock.time_us + monotonic_clock.offset_us, math.inf)
+    clock.record_cluster_time(ORIGIN_US, 0)
+    batches = []
+    for monotonic_clock.time_us in range(600 * 10**6, 8 * 3600 * 10**6, 600 * 10**6):
+        monotonic_clock.offset_us = round(drift_rate * monotonic_clock.time_us)
+        clock.advance_time()
+        batches += create_batches(0, clock.time_us, 1.0)
+    for _ in range(3):
+        monotonic_clock.time_us += 10**7
+        clock.record_cluster_time(clock.read_time_us(), monotonic_clock.time_us)
+        assert [list_qualities(clock, batch, clock.find_stamp(batch)) for batch in batches] == [[0]] * len(batches)

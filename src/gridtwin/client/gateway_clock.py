@@ -75,6 +75,8 @@ class GatewayClock:
         """By how much the last `advance_time` found the clock changed."""
         self._monotonic_us = get_monotonic_time_us()
         self._offset_us = self.time_us - self._monotonic_us
+        self._recorded_offset_us = self._offset_us
+        """After the period's start or its last recorded step."""
         self.epoch = ClockEpoch(self.time_us, ClockPeriod(self._offset_us))
         self.first_period = self.epoch.period
         """Its end is the first sample after the batches of earlier processes."""
@@ -115,9 +117,12 @@ class GatewayClock:
         if has_stepped:
             period = ClockPeriod(offset_us, earlier_sample=self.last_sample)
             self.time_us, self.epoch = time_us, ClockEpoch(time_us - idle_us, period)
-            self.is_wrong = False
+            self.is_wrong, self._recorded_offset_us = False, offset_us
             self._open_periods.append(self.epoch.period)
             return ClockChange.STEP
+        if abs(offset_us - self._recorded_offset_us) > MAX_JITTER_US:
+            self._recorded_offset_us = offset_us
+            self.epoch.period.record_step(after_us)
         self.time_us, self.epoch.period.offset_us = max(time_us, self.time_us + 1), offset_us
         if self.step_us < 0:
             self.epoch.start_us = min(self.epoch.start_us, time_us - idle_us)
@@ -145,6 +150,7 @@ class GatewayClock:
         is_decided, status = not self._open_periods, sample.compute_status(period.offset_us)
         if period not in self._open_periods:
             self.epoch.start_period(sample)
+            self._recorded_offset_us = self._offset_us
             self._open_periods.append(self.epoch.period)
             self.is_wrong, self.last_sample = status in WRONG_STATUSES, sample
         self._sampled_s = time.monotonic()
@@ -241,7 +247,7 @@ def judge_late_readings(batch: Batch, stamp: ClockStamp, max_extrapolation_us: f
         if period.is_acknowledged(time_us):
             return ClockStatus.CORRECT, True, period
         is_after = period.acknowledged_us is not None and time_us > period.acknowledged_us[1]
-        return earlier.compute_status(max_extrapolation_us), False, (period, is_after)
+        return earlier.compute_status(max_extrapolation_us), False, (period, is_after, earlier.offset_us)
 
     readings = np.frombuffer(batch.body, READING_DTYPE).copy()
     times_us = batch.base_time_us + (readings["stamp"] >> 8).astype(np.int64)

@@ -16,6 +16,7 @@ MAX_DRIFT_RATE = 200e-6
 MAX_EXTRAPOLATION_US = 15_000_000
 """How long after a sample its verdict applies while no later one exists."""
 MAX_PERIOD_COUNT = 1024
+MAX_EARLIER_OFFSET_COUNT = 256
 
 
 class ClockStatus(IntEnum):
@@ -77,6 +78,13 @@ class ClockPeriod:
     """The end of the gateway's newest stored claim, from a Welcome after `end` showed a wrong clock."""
     start_time_us: int = 0
     """Event times up to this one belong to earlier periods of the epoch."""
+    earlier_offsets: tuple[tuple[int, int], ...] = ()
+    """For each small step of the clock, the monotonic time at which it was found, and `offset_us` before it."""
+
+    def record_step(self, monotonic_us: int) -> None:
+        """Call it before `offset_us` changes."""
+        if len(self.earlier_offsets) < MAX_EARLIER_OFFSET_COUNT:
+            self.earlier_offsets += ((monotonic_us, self.offset_us),)
 
     def is_acknowledged(self, time_us: int) -> bool:
         return self.acknowledged_us is not None and self.acknowledged_us[0] <= time_us <= self.acknowledged_us[1]
@@ -98,7 +106,7 @@ class ClockEpoch:
     def start_period(self, sample: ClockSample) -> None:
         """Successive periods with one status are merged, so that a stable clock needs one entry."""
         period, periods = self.period, self.earlier_periods
-        if periods:
+        if periods and not period.earlier_offsets and not periods[-1].earlier_offsets:
             merged = replace(period, start=periods[-1].start, start_time_us=periods[-1].start_time_us)
             if len({*periods[-1].list_statuses(), *period.list_statuses(), *merged.list_statuses()}) == 1:
                 periods.pop()
@@ -167,9 +175,16 @@ class ClockStamp:
 
     def backdate_stamp(self, time_us: int) -> "ClockStamp":
         """Return the stamp for the earlier moment of this epoch at which the clock showed `time_us`."""
-        period = self.period if self.epoch is None else self.epoch.find_period(time_us)
+        period, offset_us = self.period, self.offset_us
         assert period is not None
-        offset_us = self.offset_us if period is self.period and self.offset_us is not None else period.offset_us
+        assert offset_us is not None
+        if self.epoch is not None and time_us <= period.start_time_us:
+            period = self.epoch.find_period(time_us)
+            offset_us = period.offset_us
+        for step_monotonic_us, earlier_offset_us in period.earlier_offsets:
+            if time_us - earlier_offset_us < step_monotonic_us <= self.monotonic_us:
+                offset_us = earlier_offset_us
+                break
         return ClockStamp(offset_us, self.source, monotonic_us=time_us - offset_us, period=period, epoch=self.epoch)
 
     def record_acknowledgement(self, base_time_us: int) -> None:
