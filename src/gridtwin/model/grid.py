@@ -111,10 +111,13 @@ class Generators:
     """Equal, from 1, for the two terminals of a DC line. NaN for other generators."""
     voltage_exponent: FloatArray = field(default_factory=create_undeclared_column)
     """1 for a constant current, 2 for a constant impedance, and NaN for a constant power."""
+    rating_mw: FloatArray = field(default_factory=create_undeclared_column)
+    """The highest output of a unit that is not dispatched, and so has no reserve. NaN where that is `max_p_mw`."""
 
     def __post_init__(self) -> None:
         expand_undeclared_column(self, "dc_line_number", len(self))
         expand_undeclared_column(self, "voltage_exponent", len(self))
+        expand_undeclared_column(self, "rating_mw", len(self))
 
     def __len__(self) -> int:
         return len(self.id)

@@ -120,7 +120,14 @@ def _validate_positions(grid: Grid) -> None:
         )
 
 
-_OPTIONAL_FIELDS = {"rating_mva", "rating_voltage_pu", "voltage_setpoint_pu", "dc_line_number", "voltage_exponent"}
+_OPTIONAL_FIELDS = {
+    "rating_mva",
+    "rating_voltage_pu",
+    "voltage_setpoint_pu",
+    "dc_line_number",
+    "voltage_exponent",
+    "rating_mw",
+}
 _LIMIT_FIELDS = {"min_p_mw", "max_p_mw", "min_q_mvar", "max_q_mvar", "max_voltage_pu"}
 
 

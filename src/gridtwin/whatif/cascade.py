@@ -14,6 +14,7 @@ from gridtwin.protocol.what_if import Cause, Step
 from gridtwin.whatif.actions import Outage
 from gridtwin.whatif.case import Case
 from gridtwin.whatif.equilibrium import Relief, Solution, find_equilibrium, get_branch_ends, shed_load, solve_case
+from gridtwin.whatif.network import TOLERANCE_PU
 
 RELAY_CONSTANT_S = 7.5
 """An overload relay fires when the integral of (flow / pickup - 1) reaches this: 15 s at 150%."""
@@ -175,7 +176,7 @@ def run_cascade(base: BaseCase, outage: Outage) -> Iterator[Outcome]:
         rate = (stress[:branch_count] - 1) * (1 / RELAY_CONSTANT_S)
         overloaded = np.flatnonzero(rate > 0)
         trip_in_s = (1 - travel[overloaded]) / rate[overloaded]
-        is_low = solution.is_energized & (stress[branch_count:] > 1) & (supplied_mw > 0.01)
+        is_low = solution.is_energized & (stress[branch_count:] > 1) & (supplied_mw > TOLERANCE_PU * grid.base_mva)
         first_trip_s = trip_in_s.min(initial=np.inf)
         first_shed_s = UNDER_VOLTAGE_DELAY_S - low_voltage_s[is_low].max(initial=-np.inf)
         delay_s = float(min(first_trip_s, first_shed_s))

@@ -20,7 +20,7 @@ from gridtwin.model.tables import concatenate_tables
 from gridtwin.protocol.what_if import Mode
 from gridtwin.whatif.network import Network
 from gridtwin.whatif.starts import guess_voltages
-from gridtwin.whatif.units import EXTERNAL_GRID_CAPACITY_MW, divide_injections
+from gridtwin.whatif.units import EXTERNAL_GRID_CAPACITY_MW, compute_reactive_biases, divide_injections
 from gridtwin.whatif.voltage_response import (
     LoadComposition,
     PassiveCompensators,
@@ -52,6 +52,8 @@ class Case:
     """For each generator: whether it keeps an island energized without any other."""
     held_angle_rad: FloatArray
     """For each generator: the angle that it holds, if it is an external grid, and otherwise NaN."""
+    reactive_bias_mvar: FloatArray
+    """For each generator: its published Q minus its share of the Q of all buses that couplers join to its own."""
     offset_mva: ComplexArray
     """Shape (2, branch_count): what the base case adds to a solved flow while the branch carries power."""
     loss_mw: FloatArray
@@ -84,6 +86,10 @@ class Assumptions:
     """Shape (2, generator_count): the lowest and the highest output that fit the injection of the generator's bus."""
     is_generator_idle: BoolArray
     """Where a generator without a known status is assumed offline because its bus, or its DC line, has no power."""
+    is_generator_started: BoolArray
+    """Where one that is out of service, without a known status, is assumed online because its bus generates."""
+    is_generator_hidden: BoolArray
+    """Where the version could not show that a generator has an output."""
     model_setpoint_pu: FloatArray
     settings: RecordArray
     """The unknown rows of `State.settings`. `value` is the reported position, or NaN for the model's."""
@@ -103,7 +109,11 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
     is_dead = _find_dead_buses(state)
     is_closed, is_assumed, is_reported, is_isolating = _choose_positions(system, state, is_dead)
 
-    generators = _add_external_grids(system.grid, grid.generators)
+    is_started, generators = _find_started_generators(grid, state), grid.generators
+    # Any of a bus's started units may be the one that runs, so none has a minimum output.
+    min_p_mw = np.where(is_started, np.minimum(generators.min_p_mw, 0), generators.min_p_mw)
+    generators = replace(generators, min_p_mw=min_p_mw, is_in_service=generators.is_in_service | is_started)
+    generators = _add_external_grids(system.grid, generators)
     may_conduct = (is_closed | (is_assumed & ~is_isolating)).all(axis=0)
     _, island = find_components(bus_count, *get_end_buses(grid)[may_conduct].T)
     is_idle = _find_idle_generators(replace(grid, generators=generators), state, island)[: len(grid.generators)]
@@ -132,6 +142,8 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
     regulators, deviation_mvar = create_regulators(grid, magnitude, is_dead), (injection - scheduled).imag
     limits = sum_by_index(regulators.bus_index, regulators.min_q_mvar + 1j * regulators.max_q_mvar, bus_count)
     regulated_mvar = np.clip(deviation_mvar, limits.real, limits.imag) * ~is_dead
+    regulator_count = np.bincount(regulators.bus_index)[regulators.bus_index]
+    regulators = replace(regulators, q_mvar=regulated_mvar[regulators.bus_index] / regulator_count)
     error_mvar = compensators.compute_errors(live_magnitude, OUTPUT_SIGMAS * state.buses["sigma"][:, 0])
     passive_mvar = np.clip(deviation_mvar - regulated_mvar, -error_mvar, error_mvar)
 
@@ -171,6 +183,7 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
         release_count=np.zeros(len(sources), np.int8),
         can_supply_island=np.pad(_find_suppliers(generators, buses.is_slack, network), (0, len(regulators))),
         held_angle_rad=np.where(is_external & ~np.isnan(setpoint), np.deg2rad(angle_deg[sources.bus_index]), np.nan),
+        reactive_bias_mvar=compute_reactive_biases(sources, network.structure.bus_node, is_unknown[:, 1]),
         offset_mva=np.zeros(is_closed.shape, np.complex128),
         loss_mw=np.zeros(bus_count),
         response=response if has_voltage_response(grid) else None,
@@ -183,6 +196,8 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
         injection,
         np.pad(division.output_range_mw, ((0, 0), (0, len(regulators)))),
         is_idle,
+        is_started,
+        _find_hidden_generators(grid, state) & ~is_idle,
         setpoint,
         settings[settings["label"] == Label.UNKNOWN],
     )
@@ -246,6 +261,32 @@ def _absorb_unknown_shunts(grid: Grid, state: State, injection_mvar: FloatArray)
         injection_mvar[buses] = np.where(np.isnan(balanced + injection_mvar[buses]), injection_mvar[buses], balanced)
 
 
+def _find_known_statuses(generators: Generators, state: State) -> BoolArray:
+    is_known = (state.settings["kind"] == SettingKind.GENERATOR_STATUS) & (state.settings["label"] != Label.UNKNOWN)
+    return np.isin(np.arange(len(generators)), state.settings["element_index"][is_known])
+
+
+def _find_started_generators(grid: Grid, state: State) -> BoolArray:
+    """Return the units out of service, without a known status, whose bus exports more than its other units can."""
+    generators, bus, cells = grid.generators, grid.generators.bus_index, state.buses[:, 2]
+    capacity_mw = np.fmax.reduce([generators.p_mw, generators.max_p_mw, generators.rating_mw, np.zeros(len(bus))])
+    capacity_mw[generators.dc_line_number > 0] = UNLIMITED_MW
+    limit_mw = np.bincount(bus, capacity_mw * generators.is_in_service, len(cells)) + OUTPUT_SIGMAS * cells["sigma"]
+    is_exporting = cells["value"] > limit_mw + POWER_RESOLUTION_PU * grid.base_mva
+    is_exporting &= (grid.buses.load_p_mw >= 0) & ~grid.buses.is_slack
+    is_candidate = ~generators.is_in_service & ~(generators.dc_line_number > 0)
+    return np.asarray(is_candidate & is_exporting[bus] & ~_find_known_statuses(generators, state))
+
+
+def _find_hidden_generators(grid: Grid, state: State) -> BoolArray:
+    """Return the units that may be online, and that share their bus or have an unknown injection."""
+    generators, bus = grid.generators, grid.generators.bus_index
+    is_shared = np.bincount(bus, generators.is_in_service)[bus] > generators.is_in_service
+    is_hidden = is_shared | ((grid.buses.load_p_mw != 0) | (state.buses["label"][:, 2] == Label.UNKNOWN))[bus]
+    is_offline = (_find_known_statuses(generators, state) & ~generators.is_in_service) | _find_dead_buses(state)[bus]
+    return np.asarray(is_hidden & ~is_offline)
+
+
 def _find_idle_generators(grid: Grid, state: State, bus_island: IndexArray) -> BoolArray:
     """Return the generators in service, without a known status, whose bus's published generation is zero.
 
@@ -256,8 +297,7 @@ def _find_idle_generators(grid: Grid, state: State, bus_island: IndexArray) -> B
     is_bus_idle = estimate_generation(grid, buses, state.buses, sum_scheduled_generation(grid)).is_idle
     is_idle = generators.is_in_service & (is_bus_idle & ~grid.buses.is_slack)[generators.bus_index]
     is_idle &= generators.min_p_mw >= 0
-    is_known = (state.settings["kind"] == SettingKind.GENERATOR_STATUS) & (state.settings["label"] != Label.UNKNOWN)
-    has_status = np.isin(np.arange(len(generators)), state.settings["element_index"][is_known])
+    has_status = _find_known_statuses(generators, state)
     is_idle = _exclude_required_sources(generators, state, bus_island, is_idle & ~has_status)
 
     bus, line_number = generators.bus_index, generators.dc_line_number

@@ -10,13 +10,16 @@ import numpy as np
 from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
 from gridtwin.jit import compile_leaf_kernel
 from gridtwin.model.graph import find_group_maxima
+from gridtwin.model.grid import UNLIMITED_MW
 from gridtwin.model.power_flow import solve_power_flow, sum_by_index
 from gridtwin.whatif import newton
 from gridtwin.whatif.case import Case
-from gridtwin.whatif.network import NodeSolution
+from gridtwin.whatif.network import TOLERANCE_PU, NodeSolution
 from gridtwin.whatif.starts import join_voltages
+from gridtwin.whatif.units import share_reactive_power
 
 REACTIVE_TOLERANCE_MVAR = 1.0
+REACTIVE_TOLERANCE_FRACTION = 0.01
 RELEASE_TOLERANCE_PU = 0.002
 RELEASE_BACKOFF = 8.0
 """Each release of a generator multiplies its tolerance by this, so that it cannot alternate between limits forever."""
@@ -72,6 +75,14 @@ class Solution:
 
 def get_branch_ends(case: Case) -> IndexArray:
     return case.network.ends
+
+
+def compute_reactive_tolerances(case: Case) -> FloatArray:
+    """Return how far each generator may pass a reactive limit, in Mvar: a fraction of its larger finite limit."""
+    limits_mvar = np.abs([case.generators.min_q_mvar, case.generators.max_q_mvar])
+    size_mvar = np.where(limits_mvar < UNLIMITED_MW, limits_mvar, 0).max(axis=0)
+    resolution_mvar = 2 * TOLERANCE_PU * case.grid.base_mva
+    return np.asarray(np.clip(REACTIVE_TOLERANCE_FRACTION * size_mvar, resolution_mvar, REACTIVE_TOLERANCE_MVAR))
 
 
 def expand_neighbourhood(case: Case, is_member: BoolArray, radius: int) -> BoolArray:
@@ -188,13 +199,9 @@ def _solve_ac(case: Case) -> _Voltages:
     compute_changes = None if response is None else partial(response.compute_changes, generators, output_mva)
     result = network.solve_nodes(problem, references, node_start, compute_changes)
 
-    # A node's generators share its P in proportion to capacity, and are at equal fractions of their reactive ranges.
-    balancing_mva = -base_mva * result.mismatch_pu.take(node) * ~result.is_diverged.take(regulator_island)
-    min_mvar, max_mvar = np.clip([generators.min_q_mvar.take(rows), generators.max_q_mvar.take(rows)], -5e4, 5e4)
-    range_mvar = np.maximum(max_mvar - min_mvar, 1e-3)
-    midpoint_mvar = (min_mvar + max_mvar) / 2 * ~result.is_diverged.take(regulator_island)
-    deviation_mvar = balancing_mva.imag - np.bincount(node, midpoint_mvar).take(node)
-    q_mvar[rows] = midpoint_mvar + deviation_mvar * range_mvar / np.bincount(node, range_mvar).take(node)
+    total_mvar, bias_mvar = -base_mva * result.mismatch_pu.imag[node], case.reactive_bias_mvar.take(rows)
+    shares_mvar = share_reactive_power(generators, is_regulating, node, total_mvar, bias_mvar)
+    q_mvar[rows] = shares_mvar * ~result.is_diverged.take(regulator_island)
     if response is not None:
         q_mvar[rows] /= response.compute_generator_scales(generators, np.abs(result.voltage_pu).take(bus_node))[rows]
     balancing_mw = -base_mva * result.mismatch_pu.real[balancing_node] * ~result.is_diverged.take(balancing_island)
@@ -396,7 +403,7 @@ def _limit_reactive(case: Case, voltages: _Voltages) -> bool:
     is_released = is_source & (limit * (voltage_pu - generators.voltage_setpoint_pu) > tolerance_pu)
     case.release_count += is_released
     is_regulating = is_source & (limit == 0)
-    is_limited = is_regulating & (np.abs(excess_mvar) > REACTIVE_TOLERANCE_MVAR)
+    is_limited = is_regulating & (np.abs(excess_mvar) > compute_reactive_tolerances(case))
     keeps_regulator = np.bincount(island, is_released | (is_regulating & ~is_limited)) > 0
     for index in set(island[is_limited & ~keeps_regulator[island]].tolist()):
         is_limited[np.argmax(np.where(is_limited & (island == index), generators.max_p_mw, -np.inf))] = False
@@ -412,8 +419,10 @@ def _relieve_reactive(case: Case, voltages: _Voltages, relief: Relief) -> bool:
     is_source = _find_sources(case) & voltages.is_solved[generator_island]
     output_mvar = np.bincount(generator_island, voltages.generator_q_mvar * is_source, island_count)
     limit_mvar = np.bincount(generator_island, np.where(is_source, generators.max_q_mvar, 0), island_count)
-    is_short = output_mvar > limit_mvar + REACTIVE_TOLERANCE_MVAR
-    is_shed = is_short[island] & (case.load_mva.real > 0.01)
+    tolerance_mvar = np.zeros(island_count)
+    np.maximum.at(tolerance_mvar, generator_island, compute_reactive_tolerances(case) * is_source)
+    is_short = output_mvar > limit_mvar + tolerance_mvar
+    is_shed = is_short[island] & (case.load_mva.real > TOLERANCE_PU * case.grid.base_mva)
     if not is_shed.any():
         return False
     demand_mvar = np.maximum(np.bincount(island, np.maximum(case.load_mva.imag, 0) * is_shed), output_mvar)

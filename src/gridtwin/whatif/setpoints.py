@@ -6,7 +6,7 @@ from gridtwin.arrays import BoolArray, FloatArray
 from gridtwin.model.generation import OUTPUT_SIGMAS
 from gridtwin.model.state import State
 from gridtwin.whatif.cascade import BaseCase
-from gridtwin.whatif.equilibrium import REACTIVE_TOLERANCE_MVAR, RELEASE_TOLERANCE_PU
+from gridtwin.whatif.equilibrium import RELEASE_TOLERANCE_PU, compute_reactive_tolerances
 
 
 def restore_limited_setpoints(base: BaseCase, state: State, model_setpoint_pu: FloatArray) -> BoolArray:
@@ -25,7 +25,8 @@ def restore_limited_setpoints(base: BaseCase, state: State, model_setpoint_pu: F
         return np.bincount(node, np.where(is_regulating, values, 0)).astype(np.float64)[node]
 
     error = OUTPUT_SIGMAS * np.nan_to_num(state.buses["sigma"][bus])
-    tolerance_mvar = REACTIVE_TOLERANCE_MVAR + sum_by_node(error[:, 3]) / np.maximum(sum_by_node(is_regulating), 1)
+    tolerance_mvar = sum_by_node(compute_reactive_tolerances(case) + error[:, 3])
+    tolerance_mvar /= np.maximum(sum_by_node(is_regulating), 1)
     limit = np.zeros_like(case.reactive_limit)
     for sign, limit_mvar in ((-1, generators.min_q_mvar), (1, generators.max_q_mvar)):
         is_reached = sign * (model_setpoint_pu - generators.voltage_setpoint_pu) <= RELEASE_TOLERANCE_PU + error[:, 0]

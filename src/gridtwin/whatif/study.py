@@ -22,13 +22,13 @@ from gridtwin.protocol import what_if as wire
 from gridtwin.whatif.actions import Outage
 from gridtwin.whatif.cascade import MAX_STEP_COUNT, BaseCase, Outcome, get_rating_voltages, run_cascade, solve_base_case
 from gridtwin.whatif.case import Assumptions, Case, build_case, get_published_flows
-from gridtwin.whatif.equilibrium import REACTIVE_TOLERANCE_MVAR, Solution, expand_neighbourhood, get_branch_ends
+from gridtwin.whatif.equilibrium import Solution, compute_reactive_tolerances, expand_neighbourhood, get_branch_ends
 from gridtwin.whatif.setpoints import restore_limited_setpoints
 from gridtwin.whatif.variants import is_outcome_different, plan_variants, run_variant
 from gridtwin.whatif.voltage_response import has_voltage_response
 
 MAX_FLOW_CHANGE_COUNT = 1000
-MIN_FLOW_CHANGE_MW = 0.05
+MIN_FLOW_CHANGE_PU = 5e-4
 MIN_LOADING_CHANGE_PERCENT = 0.5
 MAX_NAMED_GENERATOR_COUNT = 10
 WORSENING_FRACTION = 0.005
@@ -245,7 +245,7 @@ def _describe_outcome(
     earlier_mva = np.where(is_end_lost, base.solution.flow_mva + base.offset_mva, base.flow_mva)
     change_mva = np.nan_to_num(np.abs(flow_mva - earlier_mva)).max(axis=0)
     is_loading_changed = np.abs(loading_percent - base_percent) > MIN_LOADING_CHANGE_PERCENT
-    rows = np.flatnonzero((change_mva > MIN_FLOW_CHANGE_MW) | is_loading_changed)
+    rows = np.flatnonzero((change_mva > MIN_FLOW_CHANGE_PU * grid.base_mva) | is_loading_changed)
     result.flow_change_count = len(rows)
     rows = rows[np.argsort(-change_mva[rows], kind="stable")[:MAX_FLOW_CHANGE_COUNT]]
     published = state.branches[rows, 0]
@@ -312,7 +312,8 @@ def _describe_outputs(
     """List the lost generators whose output is assumed, and return the variants' changes of the outputs."""
     generators, range_mw = base.case.generators, assumed.output_range_mw
     is_tripped = np.isin(np.arange(len(generators)), outage.generator_indices)
-    is_assumed = (np.ptp(range_mw, axis=0) > MIN_FLOW_CHANGE_MW) & base.solution.is_energized[generators.bus_index]
+    resolution_mw = MIN_FLOW_CHANGE_PU * base.case.grid.base_mva
+    is_assumed = (np.ptp(range_mw, axis=0) > resolution_mw) & base.solution.is_energized[generators.bus_index]
     rows = np.flatnonzero(is_assumed & (is_tripped | ~outcome.solution.is_energized[generators.bus_index]))
     columns = np.vstack([generators.p_mw[rows], range_mw[:, rows]]).round(3).tolist()
     result.assumed_outputs = list(map(wire.AssumedOutput, generators.id[rows].tolist(), *columns))
@@ -321,8 +322,22 @@ def _describe_outputs(
             f"{len(rows)} lost generators share their bus with a load or another unit, and only the sum is known. "
             f"Their output of {generators.p_mw[rows].sum():.1f} MW follows from the model's schedules and limits."
         )
+    padding = (0, len(generators) - len(assumed.is_generator_started))
+    for description in _describe_units(base.case, np.pad(assumed.is_generator_started, padding)):
+        result.assumptions.append(
+            f"{description} have no known status and are online, because nothing else explains their buses' export."
+        )
+    has_no_output = ~generators.is_in_service | (
+        (np.abs(generators.p_mw) <= resolution_mw) & np.isnan(generators.voltage_setpoint_pu)
+    )
+    is_ineffective = is_tripped & has_no_output & ~is_assumed & np.pad(assumed.is_generator_hidden, padding)
+    for description in _describe_units(base.case, is_ineffective):
+        result.warnings.append(
+            f"{description} are assumed to have no output, which the version cannot confirm. If they have one, "
+            "their loss is not simulated."
+        )
     change_mw = (range_mw - generators.p_mw) * (is_assumed & is_tripped)
-    return np.asarray(change_mw * (np.abs(change_mw) > MIN_FLOW_CHANGE_MW))
+    return np.asarray(change_mw * (np.abs(change_mw) > resolution_mw))
 
 
 def _warn_of_sources(result: wire.WhatIfResult, base: BaseCase, first: Outcome, outcome: Outcome) -> None:
@@ -337,7 +352,7 @@ def _warn_of_sources(result: wire.WhatIfResult, base: BaseCase, first: Outcome, 
     q_mvar = outcome.solution.generator_q_mvar
     excess_mvar = np.abs(q_mvar - np.clip(q_mvar, generators.min_q_mvar, generators.max_q_mvar))
     is_running = (q_mvar != 0) & outcome.solution.is_energized[generators.bus_index]
-    is_beyond_limit = is_running & (excess_mvar > REACTIVE_TOLERANCE_MVAR) & (result.mode == "ac")
+    is_beyond_limit = is_running & (excess_mvar > compute_reactive_tolerances(base.case)) & (result.mode == "ac")
     for description in _describe_units(base.case, is_beyond_limit):
         result.warnings.append(
             f"{description} end beyond their reactive limits, so they could not hold the simulated voltages."

@@ -4,7 +4,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, ComplexArray, FloatArray
+from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
 from gridtwin.model.grid import Buses, Generators
 
 EXTERNAL_GRID_CAPACITY_MW = 1e5
@@ -41,8 +41,9 @@ def divide_injections(
         generators, injection_mva.real[bus], is_shown[bus] & is_running, np.isfinite(tolerance_mw)[bus]
     )
     limits = np.clip([generators.min_p_mw, generators.max_p_mw], -EXTERNAL_GRID_CAPACITY_MW, EXTERNAL_GRID_CAPACITY_MW)
+    capacity_mw = np.maximum(limits[1], scheduled_mw)
     low_mw = np.where(is_terminal, scheduled_mw, np.minimum(limits[0], scheduled_mw))
-    high_mw = np.where(is_terminal, scheduled_mw, np.maximum(limits[1], scheduled_mw))
+    high_mw = np.where(is_terminal, scheduled_mw, np.fmax(capacity_mw, generators.rating_mw))
     bus_low_mw, bus_scheduled_mw, bus_high_mw = map(sum_by_bus, (low_mw, scheduled_mw, high_mw))
     has_generator, has_load = sum_by_bus(is_running) > 0, buses.load_p_mw != 0
 
@@ -79,11 +80,42 @@ def divide_injections(
             p_mw=p_mw,
             q_mvar=q_mvar,
             min_p_mw=np.where(is_terminal, p_mw, low_mw),
-            max_p_mw=np.where(is_terminal, p_mw, high_mw),
+            max_p_mw=np.where(is_terminal, p_mw, np.maximum(capacity_mw, p_mw)),
         ),
         (sum_by_bus(p_mw) + 1j * sum_by_bus(q_mvar)) * has_generator - injection_mva,
         np.stack([lowest_mw - margin_mw, highest_mw + margin_mw]),
     )
+
+
+def share_reactive_power(
+    generators: Generators,
+    rows: IndexArray | BoolArray,
+    group: IndexArray,
+    total_mvar: FloatArray,
+    bias_mvar: FloatArray | float = 0.0,
+) -> FloatArray:
+    """Divide each group's total among its `rows`, at equal fractions of their reactive ranges plus `bias_mvar`.
+
+    The other arrays have one item for each of `rows`.
+    """
+    min_mvar, max_mvar = np.clip([generators.min_q_mvar[rows], generators.max_q_mvar[rows]], -5e4, 5e4)
+    range_mvar, start_mvar = np.maximum(max_mvar - min_mvar, 1e-3), (min_mvar + max_mvar) / 2 + bias_mvar
+    deviation_mvar = total_mvar - np.bincount(group, start_mvar)[group]
+    return np.asarray(start_mvar + deviation_mvar * range_mvar / np.bincount(group, range_mvar)[group])
+
+
+def compute_reactive_biases(generators: Generators, bus_node: IndexArray, is_q_assumed: BoolArray) -> FloatArray:
+    """Return the `bias_mvar` that keeps the published Q of each bus, in the nodes where none of it is assumed."""
+    bus, node = generators.bus_index, bus_node[generators.bus_index]
+    is_regulating = generators.is_in_service & ~np.isnan(generators.voltage_setpoint_pu)
+    rows = is_regulating & ~np.isin(node, node[is_regulating & is_q_assumed[bus]])
+    by_bus_mvar, by_node_mvar = (
+        share_reactive_power(generators, rows, group, np.bincount(group, generators.q_mvar[rows])[group].astype(float))
+        for group in (bus[rows], node[rows])
+    )
+    bias_mvar = np.zeros(len(generators))
+    bias_mvar[rows] = by_bus_mvar - by_node_mvar
+    return bias_mvar
 
 
 def _schedule_dc_lines(

@@ -18,7 +18,13 @@ def warm_up_kernels() -> None:
     is_closed, load_mva, start = np.ones((2, 1), np.bool_), np.array([0, 50 + 0j]), np.ones(2, np.complex128)
     # The two modes use factors of different precision.
     for network in (Network(grid, is_closed, "ac"), Network(grid, is_closed, "dc")):
-        unit_columns = (np.zeros(1, np.int8), np.zeros(1, np.int8), np.ones(1, np.bool_), np.full(1, np.nan))
+        unit_columns = (
+            np.zeros(1, np.int8),
+            np.zeros(1, np.int8),
+            np.ones(1, np.bool_),
+            np.full(1, np.nan),
+            np.zeros(1),
+        )
         offsets = np.zeros((2, 1), np.complex128), np.zeros(2)
         case = Case(grid, is_closed, load_mva, generators, start, network, *unit_columns, *offsets)
         next(run_cascade(solve_base_case(case, np.zeros((2, 1), np.complex128)), Outage(end_positions={(0, 0): False})))

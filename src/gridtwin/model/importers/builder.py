@@ -175,6 +175,7 @@ class GridBuilder:
         min_p_mw: _Column = np.nan,
         dc_line_number: _Column = np.nan,
         voltage_exponent: _Column = np.nan,
+        rating_mw: _Column = np.nan,
     ) -> None:
         """Add generators. The capacity of one without `max_p_mw` is its output."""
         count, p_mw = len(bus), power_mva.real.astype(np.float64)
@@ -192,6 +193,7 @@ class GridBuilder:
                 is_in_service=is_in_service,
                 dc_line_number=np.full(count, dc_line_number, np.float64),
                 voltage_exponent=np.full(count, voltage_exponent, np.float64),
+                rating_mw=np.full(count, rating_mw, np.float64),
             )
         )
         self.buses.is_zero_injection[bus[is_in_service]] = False

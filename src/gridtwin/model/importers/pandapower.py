@@ -182,6 +182,11 @@ def _get_reactive_limits(network: Network, rows: Records, stem: str) -> tuple[Fl
     return rows.get_numbers(f"min_{stem}_mvar", -UNLIMITED_MW), rows.get_numbers(f"max_{stem}_mvar", UNLIMITED_MW)
 
 
+def _get_capacities(rows: Records) -> FloatArray:
+    rated_mva = rows.get_numbers("sn_mva", np.nan)
+    return rows.get_numbers("max_p_mw", np.where(rated_mva > 0, rated_mva, np.nan))
+
+
 def _add_appliances(builder: GridBuilder, network: Network) -> None:
     for name in (*_LOAD_TABLES, *_CONVERTER_TABLES):
         fractions = get_load_fractions(network) if name == "load" else 0
@@ -192,12 +197,13 @@ def _add_appliances(builder: GridBuilder, network: Network) -> None:
     builder.add_loads(bus, is_in_service & (power_mva != 0), power_mva, np.array([[0], [0], [1], [1]]))
     add_compensators(builder, network)
     for name in ("sgen", "asymmetric_sgen"):
-        builder.add_generators(*network.locate_buses(name), _get_scheduled_power(network[name]))
+        power_mva, rating_mw = _get_scheduled_power(network[name]), _get_capacities(network[name])
+        rating_mw = np.where(rating_mw > power_mva.real, np.minimum(rating_mw, UNLIMITED_MW), np.nan)
+        builder.add_generators(*network.locate_buses(name), power_mva, rating_mw=rating_mw)
     rows, (bus, is_in_service) = network["gen"], network.locate_buses("gen")
     setpoint, is_slack = rows.get_positive_numbers("vm_pu", 1), rows.get_flags("slack", False)
-    rated_mva = rows.get_numbers("sn_mva", np.nan)
-    max_p_mw = rows.get_numbers("max_p_mw", np.nan)
-    max_p_mw = np.select([~np.isnan(max_p_mw), rated_mva > 0, is_slack], [max_p_mw, rated_mva, UNLIMITED_MW], np.nan)
+    max_p_mw = _get_capacities(rows)
+    max_p_mw[np.isnan(max_p_mw) & is_slack] = UNLIMITED_MW
     q_limits, min_p_mw = _get_reactive_limits(network, rows, "q"), rows.get_numbers("min_p_mw", np.nan)
     builder.add_generators(bus, is_in_service, _get_scheduled_power(rows), setpoint, max_p_mw, q_limits, min_p_mw)
     builder.buses.is_slack[bus[is_in_service & is_slack]] = True
