@@ -15,4 +15,4 @@ the result has their status.
 **Test.** tests/ingest/test_clock_evidence.py, the tests with `after_a_slew` and `reported_again_after_a_pause`.
 
 **Cost.** A copy and a sort of each batch with late readings. One that mixes verdicts, or overlaps acknowledged time, is
-spooled with its flags, and a later process does not judge it again.
+spooled with its flags; see [J24](bug-J24-late-reading-makes-batch-final.md).

@@ -15,4 +15,4 @@ pause between two replays would void stored readings, and a drift would flag the
 `test_a_spooled_reading_that_was_acknowledged_stays_good_after_a_pause`.
 
 **Cost.** 12 header bytes of a record that were 0. While the spool has records, `clock.json` is synced once for each new
-period, and at most once for each sample, the latter in the event loop. Without the file, the recorded verdicts apply.
+period, and at most once for each sample. Without the file, the recorded verdicts apply.

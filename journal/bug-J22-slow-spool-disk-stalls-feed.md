@@ -1,10 +1,14 @@
-# J22: a slow spool disk stalls the live feed
+# J22: a slow spool disk stalled the live feed
 
 **Found.** An independent, model-run test of the gateway fixes.
 With syncs of 1.5 s, each reconnect stopped live data for 3 s and opened a gap.
 
-**Cause.** Since 4826c17, `save_samples` syncs in the event loop.
+**Cause.** Since 4826c17, `save_samples` synced in the event loop. So did the writes of a new sensor table and of new
+addresses.
 
-**Open.** No fix has been tried. The write belongs in the spool's thread. The change stays, because it ends wrong answers (J11 to J16).
+**Fix.** All three are written in a thread. A spooled batch waits until the samples of its period are written, so that a
+crash changes no verdict; other batches do not wait. New records wait for the sensor table, and `close` waits for all.
 
-**Test.** tests/known_bugs/test_clock_spool.py.
+**Test.** tests/ingest/test_slow_spool_disk.py.
+
+**Cost.** One call in a thread for each sample. A spooled batch can wait one tick (40 ms) longer than the write.

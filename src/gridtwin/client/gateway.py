@@ -18,6 +18,7 @@ from gridtwin.client.gateway_link import SslContextSource
 from gridtwin.client.gateway_readings import ReadingBuffer
 from gridtwin.client.gateway_translation import Translation
 from gridtwin.client.spool import Spool
+from gridtwin.client.spool_metadata import SENSOR_TABLE_KEY
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
 from gridtwin.model.sensors import MAX_READING_AGE_US, Quality
 from gridtwin.model.times import get_system_time_us
@@ -128,8 +129,8 @@ class GatewayClient:
             on_acknowledged, on_refused, on_rejected, self._handle_welcome, self._create_hello, self._clock
         )
         get_ssl_context = ssl_context if callable(ssl_context) else lambda _: ssl_context
-        address_book = AddressBook(addresses, None if spool_directory is None else Path(spool_directory))
-        self._delivery = Delivery(address_book, get_ssl_context, self._spool, callbacks)
+        self._address_book = AddressBook(addresses, None if spool_directory is None else Path(spool_directory))
+        self._delivery = Delivery(self._address_book, get_ssl_context, self._spool, callbacks)
         self.set_backlog(backlog)
 
     @classmethod
@@ -143,6 +144,7 @@ class GatewayClient:
         if self._buffer is None:
             try:
                 await self.wait_until_connected()
+                await self._wait_until_saved()
             except BaseException:
                 await self.close()
                 raise
@@ -323,7 +325,14 @@ class GatewayClient:
         except OSError as error:
             raise GridtwinError(f"unacknowledged readings could not be spooled: {error}") from error
         finally:
-            self._spool.close()
+            try:
+                await self._wait_until_saved()
+            finally:
+                self._spool.close()
+
+    async def _wait_until_saved(self) -> None:
+        await self._address_book.writer.wait_until_written()
+        await self._delivery.metadata_writer.wait_until_written()
 
     def _is_drained(self) -> bool:
         # Heartbeats do not count: on a slow link one is always in flight.
@@ -442,6 +451,10 @@ class GatewayClient:
     def _save_sensors(self) -> None:
         """Until this succeeds, a restart needs the cluster or uses the earlier table, whose indices stay valid."""
         self._next_save_s = math.inf
+        if self._spool is not None:
+            self._delivery.metadata_writer.schedule_write(self._write_sensors, [SENSOR_TABLE_KEY])
+
+    def _write_sensors(self) -> None:
         if self._spool is not None and self._buffer is not None:
             try:
                 self._spool.save_sensors(self._buffer.sensors)

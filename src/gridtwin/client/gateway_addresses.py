@@ -6,6 +6,7 @@ from pathlib import Path
 import msgspec
 import structlog
 
+from gridtwin.client.spool_metadata import MetadataWriter
 from gridtwin.runtime.config import Address
 from gridtwin.runtime.files import write_file_atomically
 
@@ -27,6 +28,7 @@ class AddressBook:
 
     def __init__(self, configured: Sequence[Address], directory: Path | None = None) -> None:
         """With `directory`, what is learned outlives the process."""
+        self.writer = MetadataWriter()
         self._path = directory and directory / FILE_NAME
         self._known = _Knowledge(list(dict.fromkeys(configured)))
         if (saved := self._load()) is not None:
@@ -57,10 +59,14 @@ class AddressBook:
     def _update(self, known: _Knowledge) -> None:
         has_changed, self._known = known != self._known, known
         if has_changed and self._path is not None:
-            try:
-                write_file_atomically(self._path, msgspec.json.encode(known))
-            except OSError as error:
-                logger.error("addresses_not_saved", path=str(self._path), error=str(error))
+            self.writer.schedule_write(self._save_addresses)
+
+    def _save_addresses(self) -> None:
+        assert self._path is not None
+        try:
+            write_file_atomically(self._path, msgspec.json.encode(self._known))
+        except OSError as error:
+            logger.error("addresses_not_saved", path=str(self._path), error=str(error))
 
     def _load(self) -> _Knowledge | None:
         if self._path is None or not self._path.exists():

@@ -158,6 +158,10 @@ class GatewayClock:
         self.next_sample_s = self._sampled_s + interval_s
         return is_decided
 
+    def list_undecided_periods(self, has_stored_claim: bool) -> list[ClockPeriod]:
+        """Return the periods that `record_cluster_time` can change, and optionally those of `record_stored_claim`."""
+        return [*self._open_periods, *(self._wrong_periods if has_stored_claim else ())]
+
     def record_stored_claim(self, stored_until_us: int) -> None:
         """A batch whose claim ends later has not reached the log, so its flag would change no stored reading."""
         while self._wrong_periods:

@@ -14,11 +14,12 @@ import structlog
 
 from gridtwin.client.gateway_addresses import AddressBook
 from gridtwin.client.gateway_clock import MIN_SAMPLE_INTERVAL_S, GatewayClock, needs_next_sample
-from gridtwin.client.gateway_clock_verdicts import ClockStamp
+from gridtwin.client.gateway_clock_verdicts import ClockPeriod, ClockStamp
 from gridtwin.client.gateway_congestion import ReplayWindow, read_queue_delay_s
 from gridtwin.client.gateway_link import Link, SslContextSource
 from gridtwin.client.gateway_translation import Translation
 from gridtwin.client.spool import Location, Spool, create_record
+from gridtwin.client.spool_metadata import SENSOR_TABLE_KEY, MetadataWriter
 from gridtwin.protocol import gateway as wire
 from gridtwin.protocol.batch import HEADER_SIZE, MAX_READING_COUNT, READING_SIZE, Batch
 
@@ -74,6 +75,8 @@ class _Item(msgspec.Struct, gc=False, eq=False):
     """None for a spool record of release 0.3.0 or earlier."""
     sent_s: float = 0.0
     location: Location | None = None
+    may_be_spooled: bool = False
+    """A write of its record has started."""
     is_done: bool = False
     is_waiting_for_credit: bool = False
     translation: Translation | None = None
@@ -115,10 +118,11 @@ class _Channel:
 
     def record_cluster_time(self, time_us: int, requested_at_us: int, stored_until_us: int | None) -> bool:
         clock = self.delivery.callbacks.clock
+        periods = clock.list_undecided_periods(stored_until_us is not None)
         is_decided = clock.record_cluster_time(time_us, requested_at_us)
         if stored_until_us is not None:
             clock.record_stored_claim(stored_until_us)
-        self.delivery.save_samples()
+        self.delivery.save_samples(periods)
         return is_decided
 
     def read_gateway_time_us(self) -> int:
@@ -277,7 +281,7 @@ class _LiveChannel(_Channel):
             if not (item := queue.popleft()).is_done:
                 self.delivery.replay.enqueue_item(item)
         messages = []
-        while queue and self.can_send(now_s):
+        while queue and self.can_send(now_s) and not self.delivery.has_unsaved_verdict(queue[-1]):
             if not (item := queue.pop()).is_done:
                 messages.append(self.encode_item(item, now_s))
         if messages:
@@ -311,6 +315,11 @@ class _ReplayChannel(_Channel):
         self._queued_reading_count += item.reading_count or 1
         item.is_waiting_for_credit = True
         self.delivery.unload_item(item)
+
+    def can_send(self, now_s: float) -> bool:
+        while self.queue and self.queue[0].is_done:
+            self.queue.popleft()
+        return super().can_send(now_s) and not (self.queue and self.delivery.has_unsaved_verdict(self.queue[0]))
 
     def discount_item(self, item: _Item) -> None:
         """`item` no longer waits for credit."""
@@ -418,6 +427,7 @@ class Delivery:
         self.translation: Translation | None = None
         self._held_items: list[_Item] = []
         self._spool = spool
+        self.metadata_writer = MetadataWriter()
         self._unspooled: deque[_Item] = deque()
         self._spool_task: asyncio.Task[None] | None = None
         self._next_spool_s = 0.0
@@ -428,7 +438,8 @@ class Delivery:
         for location, stamp in zip(spool.recovered, spool.recovered_stamps, strict=True) if spool else ():
             self.unacknowledged_count += 1
             self.unacknowledged_reading_count += location.reading_count
-            self.replay.enqueue_item(_Item(None, location.reading_count, 0.0, stamp=stamp, location=location))
+            item = _Item(None, location.reading_count, 0.0, stamp=stamp, location=location, may_be_spooled=True)
+            self.replay.enqueue_item(item)
 
     def submit_live(self, batch: Batch, stamp: ClockStamp | None = None) -> None:
         now_s = time.monotonic()
@@ -450,9 +461,17 @@ class Delivery:
         else:
             channel.enqueue_item(item)
 
-    def save_samples(self) -> None:
+    def save_samples(self, changed_periods: list[ClockPeriod]) -> None:
         if self._spool is not None:
-            self._spool.save_samples(self.callbacks.clock.last_sample)
+            self.metadata_writer.schedule_write(self._write_samples, changed_periods)
+
+    def _write_samples(self) -> None:
+        assert self._spool is not None
+        self._spool.save_samples(self.callbacks.clock.last_sample)
+
+    def has_unsaved_verdict(self, item: _Item) -> bool:
+        """Return whether `item` must wait, because after a crash the next process could judge it differently."""
+        return item.may_be_spooled and item.stamp is not None and self.metadata_writer.is_pending(item.stamp.period)
 
     def set_translation(self, translation: Translation | None) -> bool:
         """Return whether readings were held back. They are replayed, as far as the cluster knows their sensors now."""
@@ -497,8 +516,8 @@ class Delivery:
             if replay.source is not None or replay.queue or replay.link.is_open:
                 replay.handle_tick(now_s)
         if self._unspooled and self._spool_task is None and now_s >= self._next_spool_s:
-            items = self._take_unspooled(now_s - SPOOL_DELAY_S)
-            if items:
+            has_sensor_table = not self.metadata_writer.is_pending(SENSOR_TABLE_KEY)  # It defines the wire indices.
+            if has_sensor_table and (items := self._take_unspooled(now_s - SPOOL_DELAY_S)):
                 self._spool_task = asyncio.create_task(self._spool_in_background(items))
 
     def close_links(self) -> None:
@@ -515,6 +534,8 @@ class Delivery:
         """Write every unacknowledged batch to the spool; raises OSError if that fails."""
         if self._spool_task is not None:
             await self._spool_task
+        if self.metadata_writer.is_pending(SENSOR_TABLE_KEY):
+            await self.metadata_writer.wait_until_written()
         if items := self._take_unspooled(float("inf")):
             await self._spool_items(items)
 
@@ -586,6 +607,8 @@ class Delivery:
         if not items:
             return
         records = [create_record(item.batch, item.stamp) for item in items if item.batch]
+        for item in items:
+            item.may_be_spooled = True
         try:
             locations = await asyncio.to_thread(self._spool.write_batches, records)
         except OSError:

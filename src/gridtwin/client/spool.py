@@ -132,7 +132,7 @@ class Spool:
         write_file_atomically(self._identity_path, msgspec.json.encode(self._identity))
 
     def save_samples(self, last_sample: ClockSample | None) -> None:
-        """Call it after each sample of the cluster clock, before a batch is sent with the resulting verdict."""
+        """Call it after each sample of the cluster clock, before a record is sent with its verdict. It blocks."""
         with self._mutex:
             min_segment_number = min(self._unreleased_counts, default=self._segment_number + 1)
         self.periods.save_samples(last_sample, min_segment_number)

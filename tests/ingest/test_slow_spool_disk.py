@@ -1,0 +1,59 @@
+"""A slow spool disk delays only the batches that are on it."""
+
+import asyncio
+import os
+import threading
+
+import pytest
+
+from tests.ingest.harness import TIMEOUT_S, wait_until
+from tests.ingest.test_clock_verdicts import read_qualities
+
+
+def delay_spool_syncs(shard, monkeypatch):
+    can_sync, fsync, syncing_threads = threading.Event(), os.fsync, []
+
+    def delay_fsync(descriptor):
+        if os.path.realpath(f"/proc/self/fd/{descriptor}").startswith(str(shard.spool_directory.resolve())):
+            syncing_threads.append(threading.current_thread())
+            if threading.current_thread() is not threading.main_thread():
+                can_sync.wait()
+        fsync(descriptor)
+
+    monkeypatch.setattr(os, "fsync", delay_fsync)
+    return can_sync, syncing_threads
+
+
+@pytest.mark.parametrize("channel", ["live", "replay"])
+async def test_only_spooled_batches_wait_until_a_clock_sample_is_synced(shard, monkeypatch, channel):
+    async with shard.create_client(spool_directory=shard.spool_directory) as client:
+        client.disconnect()
+        client.report("v", 1.0, None if channel == "live" else client._clock.time_us - 60_000_000)
+        client.flush()
+        await client._delivery.spool_remaining()
+        can_sync, syncing_threads = delay_spool_syncs(shard, monkeypatch)
+        try:
+            client.start()
+            await client.wait_until_connected(TIMEOUT_S)
+            client.report("v", 2.0)
+            await wait_until(lambda: syncing_threads and 2 in read_qualities(shard))
+            assert threading.main_thread() not in syncing_threads
+            if channel == "replay":
+                await wait_until(lambda: client._delivery.replay.link.connection)
+            await asyncio.sleep(0.5)
+            assert read_qualities(shard) == {2: 0}
+        finally:
+            can_sync.set()
+        await client.drain(TIMEOUT_S)
+        assert read_qualities(shard) == {1: 0, 2: 0}
+
+
+async def test_a_new_sensor_table_and_new_addresses_are_synced_outside_the_event_loop(shard, monkeypatch):
+    client = shard.create_client(spool_directory=shard.spool_directory)
+    can_sync, syncing_threads = delay_spool_syncs(shard, monkeypatch)
+    can_sync.set()
+    async with client:
+        assert b'"v"' in (shard.spool_directory / "gateway.json").read_bytes()
+        assert (shard.spool_directory / "addresses.json").exists()
+    assert syncing_threads
+    assert threading.main_thread() not in syncing_threads
