@@ -13,7 +13,13 @@ from gridtwin.model.importers import load_model
 from gridtwin.model.storage import MANIFEST_NAME, load_system, save_system
 from gridtwin.rollout.difference import compare_models
 from tests.whatif.cases import create_exact_state, create_system, run_actions
-from tests.whatif.networks import create_parallel_network, estimate_network, solve_network
+from tests.whatif.networks import (
+    create_network,
+    create_parallel_network,
+    estimate_network,
+    get_final_flow,
+    solve_network,
+)
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -189,3 +195,51 @@ def test_the_types_of_power_grid_model_follow_their_voltage(tmp_path, load_type,
     expected, change = solve_document()["line"][1], next(item for item in result.flow_changes if item.branch_id == 4)
     assert change.p_from_mw == pytest.approx(expected["p_from"] / 1e6, abs=0.05)
     assert change.q_from_mvar == pytest.approx(expected["q_from"] / 1e6, abs=0.05)
+
+
+@pytest.mark.parametrize("setpoint_pu", [0.98, 1.03])
+def test_an_svc_that_is_far_from_its_setpoint_does_not_regulate(tmp_path, setpoint_pu):
+    model, truth = create_parallel_network(70, 25), create_parallel_network(70, 25)
+    pandapower.create_svc(model, 1, 20, -40, setpoint_pu, 140)
+    result = run_actions(*estimate_network(tmp_path, model, solve_network(truth)), [("lose_branch", 0)])
+    assert_flow_matches(result, solve_network(truth, [0]))
+    assert any("at buses [1], do not hold" in text for text in result.warnings)
+
+
+def test_a_converter_does_not_follow_the_voltage_like_a_load_beside_it(tmp_path):
+    model, truth = create_parallel_network(0.1, 0.03), create_parallel_network(70, 25)
+    ELEMENTS["impedance_load"](model)
+    add_dc_link(model)
+    model.vsc["control_mode_ac"] = "q_mvar"
+    result = run_actions(*estimate_network(tmp_path, model, solve_network(truth)), [("lose_branch", 0)])
+    assert_flow_matches(result, solve_network(truth, [0]))
+
+
+def test_an_island_sheds_until_its_load_at_the_new_voltage_fits_the_capacity(tmp_path):
+    model = create_network(3, (0, 1), (1, 2))
+    model.line.loc[1, "x_ohm_per_km"] = 22.0
+    pandapower.create_ext_grid(model, 0, 1.0)
+    pandapower.create_gen(model, 1, 50, 1.0, max_p_mw=60)
+    pandapower.create_load(model, 2, 160, 60)
+    ELEMENTS["impedance_load"](model)
+    system, state = estimate_network(tmp_path, model)
+    assert 59 < get_final_flow(system, state, run_actions(system, state, [("lose_branch", 0)]), 1) < 60.05
+
+
+@pytest.mark.parametrize("has_generator", [False, True])
+def test_the_version_corrects_the_source_voltage_of_an_extended_ward(tmp_path, has_generator):
+    truth = create_parallel_network(20, 3)
+    pandapower.create_xward(truth, 1, 0, 0, 0, 0, 0.2, 1, 1.02)
+    if has_generator:
+        # No reading divides Q between the ward and the unit, so the unit is at its scheduled 0 Mvar.
+        relieved = copy.deepcopy(truth)
+        relieved.load["p_mw"] -= 5
+        pandapower.create_gen(truth, 1, 5, solve_network(relieved).res_bus.vm_pu[1], min_q_mvar=-10, max_q_mvar=10)
+    model = copy.deepcopy(truth)
+    model.xward["vm_pu"] = 0.98
+    system, state = estimate_network(tmp_path, model, solve_network(truth))
+    result = run_actions(system, state, [("lose_branch", 0), ("lose_branch", 1)])
+    assert result.lost_mw == pytest.approx(20 - 5 * has_generator, abs=0.1)
+    if has_generator:
+        truth.gen["in_service"] = False
+        assert_flow_matches(run_actions(system, state, [("lose_generator", 1)]), solve_network(truth), line=0)

@@ -20,7 +20,12 @@ from gridtwin.model.tables import concatenate_tables
 from gridtwin.protocol.what_if import Mode
 from gridtwin.whatif.network import Network
 from gridtwin.whatif.starts import guess_voltages
-from gridtwin.whatif.units import EXTERNAL_GRID_CAPACITY_MW, compute_reactive_biases, divide_injections
+from gridtwin.whatif.units import (
+    EXTERNAL_GRID_CAPACITY_MW,
+    LOAD_UNCERTAINTY,
+    compute_reactive_biases,
+    divide_injections,
+)
 from gridtwin.whatif.voltage_response import (
     LoadComposition,
     PassiveCompensators,
@@ -141,10 +146,19 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
     # Compensators explain a deviation from the scheduled Q as far as their limits and the voltage's error allow.
     regulators, deviation_mvar = create_regulators(grid, magnitude, is_dead), (injection - scheduled).imag
     limits = sum_by_index(regulators.bus_index, regulators.min_q_mvar + 1j * regulators.max_q_mvar, bus_count)
+    error_mvar = compensators.compute_errors(live_magnitude, OUTPUT_SIGMAS * state.buses["sigma"][:, 0])
+    # A deviation that nothing else at its bus explains refutes the model's voltage behind an extended ward.
+    is_regulating = is_running & ~np.isnan(generators.voltage_setpoint_pu)
+    reserves = np.clip([generators.min_q_mvar, generators.max_q_mvar], -UNLIMITED_MW, UNLIMITED_MW) - generators.q_mvar
+    bounds = limits + sum_by_index(bus, (reserves[0] + 1j * reserves[1]) * is_regulating, bus_count)
+    excess_mvar = np.abs(deviation_mvar - np.clip(deviation_mvar, bounds.real, bounds.imag))
+    is_refuted = excess_mvar > error_mvar + LOAD_UNCERTAINTY * np.abs(loads.scheduled_mva)
+    compensators.fit_sources(live_magnitude, deviation_mvar * is_refuted)
+    fitted_mva = compensators.compute_withdrawals(live_magnitude)
+    deviation_mvar, compensator_mva = deviation_mvar + (fitted_mva - compensator_mva).imag, fitted_mva
     regulated_mvar = np.clip(deviation_mvar, limits.real, limits.imag) * ~is_dead
     regulator_count = np.bincount(regulators.bus_index)[regulators.bus_index]
     regulators = replace(regulators, q_mvar=regulated_mvar[regulators.bus_index] / regulator_count)
-    error_mvar = compensators.compute_errors(live_magnitude, OUTPUT_SIGMAS * state.buses["sigma"][:, 0])
     passive_mvar = np.clip(deviation_mvar - regulated_mvar, -error_mvar, error_mvar)
 
     is_external = (generators.max_p_mw >= UNLIMITED_MW) & buses.is_slack[bus]

@@ -24,6 +24,7 @@ RELEASE_TOLERANCE_PU = 0.002
 RELEASE_BACKOFF = 8.0
 """Each release of a generator multiplies its tolerance by this, so that it cannot alternate between limits forever."""
 MAX_REACTIVE_ROUND_COUNT = 8
+MAX_BALANCING_ROUND_COUNT = 20
 COLLAPSE_RELIEF_FRACTION = 0.3
 POCKET_THRESHOLD = 0.4
 """A bus collapses if its last Newton step exceeds this fraction of its island's largest."""
@@ -247,7 +248,7 @@ def find_equilibrium(
         np.copyto(case.voltage_pu, start, where=~np.isnan(start))
     network, is_included = case.network, ~np.isnan(previous.magnitude_pu)
     relief_count, is_restarted = np.zeros(len(is_included), np.int32), np.zeros_like(is_included)
-    reactive_round_count = collapse_round_count = 0
+    reactive_round_count = collapse_round_count = balancing_round_count = 0
     voltages = _solve_with_cold_start(case) if allow_cold_start else _solve_ac(case)
     while True:
         is_collapsed = voltages.nodes.is_diverged.take(network.bus_island) & is_included
@@ -256,7 +257,10 @@ def find_equilibrium(
             if reactive_round_count > MAX_REACTIVE_ROUND_COUNT or not _limit_reactive(case, voltages):
                 reactive_round_count, collapse_round_count = 0, collapse_round_count + 1
                 if collapse_round_count > MAX_COLLAPSE_ROUND_COUNT or not _relieve_reactive(case, voltages, relief):
-                    return _complete_solution(case, voltages)
+                    previous, balancing_round_count = _complete_solution(case, voltages), balancing_round_count + 1
+                    if balancing_round_count > MAX_BALANCING_ROUND_COUNT or not _is_capacity_exceeded(case, previous):
+                        return previous
+                    np.minimum(case.generators.p_mw, case.generators.max_p_mw, out=case.generators.p_mw)
                 _rebalance_islands(case, previous, relief)
         elif (is_collapsed & ~is_restarted).any():
             scale = np.abs(base_voltage_pu / case.voltage_pu)
@@ -271,6 +275,14 @@ def find_equilibrium(
             _rebalance_islands(case, previous, relief)
         is_restarted = is_collapsed
         voltages = _solve_ac(case)
+
+
+def _is_capacity_exceeded(case: Case, solution: Solution) -> bool:
+    """Return whether the loads' response to the solved voltages has taken a generator beyond its capacity."""
+    generators = case.generators
+    is_exceeded = generators.p_mw > generators.max_p_mw + TOLERANCE_PU * case.grid.base_mva
+    is_running = generators.is_in_service & (solution.magnitude_pu[generators.bus_index] > 0)
+    return case.response is not None and bool((is_exceeded & is_running).any())
 
 
 def shed_load(case: Case, is_shed: BoolArray, fraction: FloatArray | float) -> float:
@@ -342,11 +354,11 @@ def _rebalance_islands(case: Case, previous: Solution, relief: Relief) -> None:
         return _rebalance_islands(case, previous, relief)
     demand_mw = np.zeros(island_count)
     shunt_mw = case.grid.buses.shunt_conductance_pu * case.grid.base_mva
-    withdrawal_mva = _compute_withdrawals(case)
+    change_mva = np.zeros_like(case.load_mva)
     if case.response is not None and network.mode == "ac":
         output_mva = (generators.p_mw * generators.is_in_service).astype(np.complex128)
-        withdrawal_mva += case.response.compute_changes(generators, output_mva, previous.magnitude_pu)
-    _add_demand(island, withdrawal_mva, shunt_mw, previous.magnitude_pu, demand_mw)
+        change_mva = case.response.compute_changes(generators, output_mva, previous.magnitude_pu)
+    _add_demand(island, _compute_withdrawals(case) + change_mva, shunt_mw, previous.magnitude_pu, demand_mw)
     _add_losses(island, network.ends[0], network.is_conducting, previous.flow_mva, demand_mw)
     is_running = generators.is_in_service & has_source.take(generator_island)
     lowest_mw = np.bincount(generator_island, generators.min_p_mw * is_running, island_count)
@@ -371,7 +383,7 @@ def _rebalance_islands(case: Case, previous: Solution, relief: Relief) -> None:
     relief.curtailed_mw += float(below_minimum_mw[is_running].sum())
     if not (np.abs(deficit_mw) > 1e-3).any():
         return None
-    consumption_mw = np.bincount(island, np.maximum(case.load_mva.real, 0))
+    consumption_mw = np.bincount(island, np.maximum((case.load_mva + change_mva).real, 0) * (case.load_mva.real > 0))
     production_mw = np.bincount(island, np.maximum(-case.load_mva.real, 0))
     unbalanced_mw = deficit_mw - np.clip(deficit_mw, -production_mw - 1e-3, consumption_mw + 1e-3)
     is_stopped = is_running & is_terminal & (unbalanced_mw[generator_island] * generators.p_mw < 0)

@@ -25,7 +25,7 @@ from gridtwin.whatif.case import Assumptions, Case, build_case, get_published_fl
 from gridtwin.whatif.equilibrium import Solution, compute_reactive_tolerances, expand_neighbourhood, get_branch_ends
 from gridtwin.whatif.setpoints import restore_limited_setpoints
 from gridtwin.whatif.variants import is_outcome_different, plan_variants, run_variant
-from gridtwin.whatif.voltage_response import has_voltage_response
+from gridtwin.whatif.voltage_response import find_compensators, has_voltage_response
 
 MAX_FLOW_CHANGE_COUNT = 1000
 MIN_FLOW_CHANGE_PU = 5e-4
@@ -71,7 +71,13 @@ def run_study(
     is_target = _find_targets(case, outage)
     if (obstacle := _find_obstacle(state, base, is_target)) is not None:
         return msgspec.structs.replace(result, cannot_answer=obstacle)
-    for description in _describe_units(case, restore_limited_setpoints(base, state, assumed.model_setpoint_pu)):
+    is_limited, is_fixed = restore_limited_setpoints(base, state, assumed.model_setpoint_pu)
+    for description in _describe_units(case, is_fixed):
+        result.warnings.append(
+            f"{description} do not hold the model's voltage setpoint, and keep their susceptance. If they regulate "
+            "to another setpoint, the voltages near them change less."
+        )
+    for description in _describe_units(case, is_limited):
         result.assumptions.append(
             f"{description} are at a reactive limit, so the version does not show their voltage setpoints. These are "
             "the model's."
@@ -117,7 +123,7 @@ def run_study(
 def _describe_units(case: Case, is_selected: BoolArray) -> list[str]:
     """Return a sentence's subject for the selected generators, and one for the selected compensators, if any."""
     generators = case.generators
-    is_compensator = (generators.id < 0) & (generators.voltage_exponent > 0)
+    is_compensator = find_compensators(generators)
     groups = {
         "generators, such as": generators.id[is_selected & ~is_compensator],
         "compensators, such as those at buses": case.grid.buses.id[generators.bus_index[is_selected & is_compensator]],

@@ -8,6 +8,9 @@ from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
 from gridtwin.model.grid import Compensators, Generators, Grid
 from gridtwin.model.power_flow import sum_by_index
 from gridtwin.model.tables import find_rows, select_rows
+from gridtwin.whatif.units import LOAD_UNCERTAINTY
+
+SOURCE_ITERATION_COUNT = 5
 
 
 class PassiveCompensators:
@@ -28,6 +31,14 @@ class PassiveCompensators:
         source_pu, shunt_pu = (impedance * current - 1j * source) * current, -1j * rows.max_susceptance_pu * voltage**2
         power_pu = np.where(voltage > 0, np.where(np.isnan(source), shunt_pu, source_pu), 0)
         return sum_by_index(self._bus_index, power_pu * self._base_mva, len(magnitude_pu))
+
+    def fit_sources(self, magnitude_pu: FloatArray, change_mvar: FloatArray) -> None:
+        """Move the sources' voltages, so that those of each bus supply `change_mvar` more at `magnitude_pu`."""
+        bus, target_mvar = self._bus_index, self.compute_withdrawals(magnitude_pu).imag - change_mvar
+        gain = self._rows.reactance_pu / (np.bincount(bus)[bus] * magnitude_pu[bus] * self._base_mva)
+        for _ in range(SOURCE_ITERATION_COUNT if change_mvar[bus].any() else 0):
+            step_pu = np.nan_to_num(gain * (self.compute_withdrawals(magnitude_pu).imag - target_mvar)[bus])
+            self._rows = replace(self._rows, voltage_setpoint_pu=self._rows.voltage_setpoint_pu + step_pu)
 
     def compute_errors(self, magnitude_pu: FloatArray, error_pu: FloatArray) -> FloatArray:
         """Return the error of their Q at each bus, in Mvar, for a voltage error. It is infinite without a voltage."""
@@ -98,6 +109,11 @@ def create_regulators(grid: Grid, magnitude_pu: FloatArray, is_dead: BoolArray) 
     return Generators(ids, bus, zero, zero, zero, zero, *limits, setpoint, ~is_dead[bus], voltage_exponent=zero + 2)
 
 
+def find_compensators(generators: Generators) -> BoolArray:
+    """Return the rows that `create_regulators` made."""
+    return np.asarray((generators.id < 0) & (generators.voltage_exponent > 0))
+
+
 class LoadComposition:
     """The model's loads at the published voltages, or at 1 per unit where `magnitude_pu` is NaN."""
 
@@ -111,6 +127,9 @@ class LoadComposition:
         parts, nominal = np.stack([current * voltage, impedance * voltage**2]), np.stack([loads.p_mw, loads.q_mvar])
         scale = 1 - current - impedance + parts.sum(axis=0)
         self._power, self._fractions = nominal * scale, parts / np.where(scale == 0, 1, scale)
+        constant_buses = np.r_[self._bus_index[~parts.any(axis=(0, 1))], grid.generators.bus_index]
+        is_shared = np.isin(self._bus_index, constant_buses)
+        self._max_deviation = np.where(is_shared, LOAD_UNCERTAINTY * np.abs(self._power), np.inf)
         change_mva = self._sum_by_bus(self._power - nominal)
         self.scheduled_mva: ComplexArray = grid.buses.load_p_mw + 1j * grid.buses.load_q_mvar + change_mva
 
@@ -121,8 +140,12 @@ class LoadComposition:
         return np.stack([bus_values.real[self._bus_index], bus_values.imag[self._bus_index]])
 
     def split_loads(self, load_mva: ComplexArray) -> ComplexArray:
-        """Return `VoltageResponse.load_parts_mva`. A bus's loads share a deviation from their schedules by size."""
+        """Return `VoltageResponse.load_parts_mva`. A bus's loads share a deviation from their schedules by size.
+
+        Beside a generator or a constant power, a deviation beyond LOAD_UNCERTAINTY has constant power.
+        """
         weight = np.abs(self._power) + 1e-12
         share = weight / self._take_by_load(self._sum_by_bus(weight))
-        power = self._power + share * self._take_by_load(load_mva - self.scheduled_mva)
+        deviation = share * self._take_by_load(load_mva - self.scheduled_mva)
+        power = self._power + np.clip(deviation, -self._max_deviation, self._max_deviation)
         return np.stack([self._sum_by_bus(power * fraction) for fraction in self._fractions])

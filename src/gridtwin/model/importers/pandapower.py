@@ -188,7 +188,10 @@ def _get_capacities(rows: Records) -> FloatArray:
 
 
 def _add_appliances(builder: GridBuilder, network: Network) -> None:
-    for name in (*_LOAD_TABLES, *_CONVERTER_TABLES):
+    for name in ("svc", "ssc"):
+        bus, is_in_service = network.locate_buses(name)
+        builder.buses.is_zero_injection[bus[is_in_service]] = False
+    for name in (*_LOAD_TABLES, *VSC_TABLES):
         fractions = get_load_fractions(network) if name == "load" else 0
         builder.add_loads(*network.locate_buses(name), _get_scheduled_power(network[name]), fractions)
     # The constant-impedance part of a ward is a shunt; that of an extended ward is part of its injection.
