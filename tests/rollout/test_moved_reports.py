@@ -12,12 +12,13 @@ from gridtwin.protocol.batch import create_batches
 from gridtwin.rollout.overrides import OverrideGuard
 from tests.polling import TIMEOUT_S
 from tests.rollout.support import save_model
+from tests.rollout.test_forwarding_after_crash import crash_old_shard_at_activation
 from tests.rollout.test_moved_gateways import cluster, create_tied_model, list_sensor_rows  # noqa: F401
 from tests.telemetry.support import CLOSED, OPEN
 
 
-@pytest.mark.parametrize("cluster", [2], indirect=True)
-async def test_a_late_operation_just_before_a_move_overrules_the_report(cluster, small_system, monkeypatch):  # noqa: F811
+async def move_after_late_operation(cluster, small_system, monkeypatch):  # noqa: F811
+    """Return the ID of the breaker, which has closed since a crew has reported it open."""
     client, gateway, loop = cluster.client, cluster.field.clients[cluster.gateway_id], asyncio.get_running_loop()
     breaker_id = small_system.sensors.id[list_sensor_rows(small_system, 0, SensorKind.BREAKER)[0]].decode()
     cluster.field.values.update({name: {} for name in cluster.field.values})
@@ -42,6 +43,24 @@ async def test_a_late_operation_just_before_a_move_overrules_the_report(cluster,
     monkeypatch.setattr(OverrideGuard, "prepare_activation", prepare_and_send)
     path = save_model(create_tied_model(small_system, 0, 1), cluster.tmp_path / "next")
     await asyncio.to_thread(model_changes.apply_model, cluster.config_path, path)
+    return breaker_id
+
+
+@pytest.mark.parametrize("cluster", [2], indirect=True)
+@pytest.mark.parametrize("has_crash", [False, True])
+async def test_a_late_operation_just_before_a_move_overrules_the_report(cluster, small_system, monkeypatch, has_crash):  # noqa: F811
+    if has_crash:
+        crash_old_shard_at_activation(cluster, monkeypatch)
+    await move_after_late_operation(cluster, small_system, monkeypatch)
     async with asyncio.timeout(TIMEOUT_S):
-        while not (await client.list_overrides())[0].overruled_at:
+        while not (await cluster.client.list_overrides())[0].overruled_at:
             await asyncio.sleep(0.2)
+
+
+async def test_the_first_version_after_a_move_does_not_revive_the_report(cluster, small_system, monkeypatch):  # noqa: F811
+    update = first_update = await cluster.client.get_update()
+    breaker_id = await move_after_late_operation(cluster, small_system, monkeypatch)
+    while update.model_hash == first_update.model_hash:
+        update = await cluster.client.get_update(version=update.version + 1)
+    state = await cluster.client.request_json("GET", "/v1/state", {"version": update.version})
+    assert next(item for item in state["breakers"] if item["id"] == breaker_id)["position"]["value"] != "open"

@@ -17,6 +17,7 @@ from gridtwin.ingest.messages import EarlierBatches
 from gridtwin.ingest.points import GatewayPoints
 from gridtwin.log.client import ShardClient
 from gridtwin.model.sensors import MAX_READING_AGE_US, Quality
+from gridtwin.model.system import System
 from gridtwin.protocol.batch import (
     HAS_FUTURE_READINGS,
     HEADER_DTYPE,
@@ -68,18 +69,27 @@ class BatchCopier:
             )
         )
 
-    async def forward_readings(self, points: GatewayPoints, earlier_keys: list[int], closed_at_us: int) -> None:
-        """Copy the readings of `earlier_keys` that states of the active model can use to their gateways' newest keys.
+    async def forward_readings(
+        self,
+        points: GatewayPoints,
+        earlier_keys: list[int],
+        activation_us: int,
+        closed_at_us: int,
+        get_active_system: Callable[[], System],
+    ) -> None:
+        """Copy the readings of `earlier_keys` that states from `activation_us` on can use to the keys in `points`.
 
         A log node acknowledges under the earlier key until it learns of the activation, at `closed_at_us`.
         """
-        start_us = min(self._get_activation_us(), closed_at_us) - MAX_READING_AGE_US
+        start_us = min(activation_us, closed_at_us) - MAX_READING_AGE_US
         end_us = closed_at_us + MAX_CLOCK_LEAD_US + 1
         queries = TelemetryQueries(points.catalog.system, self._shards)
         catalog = queries.catalog
         point_index = await asyncio.to_thread(lambda: catalog.point_index)
         sensors, after = np.concatenate([catalog.sensor_key[catalog.get_points(key)] for key in earlier_keys]), None
         while len(sensors):
+            if queries.catalog.system is not get_active_system():  # Log nodes refuse a scan for an earlier model.
+                queries = TelemetryQueries(get_active_system(), self._shards)
             try:
                 page = await queries.read_readings(
                     sensors.tolist(), start_us, end_us, FORWARD_PAGE_READING_COUNT, after

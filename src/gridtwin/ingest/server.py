@@ -40,6 +40,7 @@ from gridtwin.ingest.wrong_clocks import WrongClockTable
 from gridtwin.log.client import ShardClient
 from gridtwin.log.entries import StreamKind
 from gridtwin.log.replica import Replica
+from gridtwin.model.catalog import PointCatalog
 from gridtwin.protocol import gateway as wire
 from gridtwin.protocol.batch import MAX_CLOCK_LEAD_US
 from gridtwin.protocol.gateway_tls import TlsLayer
@@ -237,12 +238,25 @@ class IngestServer:
                 is_replaced = table_hash is not None and points.is_earlier_table(gateway_id, table_hash)
                 if points.gateway_keys[gateway_id] != key or (is_replaced and table_hash != points.get_table_hash(key)):
                     connection.close()
-        is_local = gateways.area % self._context.config.shard_count == self._replica.shard
+        now_us = self._context.clock.get_time_us()
+        self.start_forwarding(previous, points, self._context.models.active_since_us or now_us, now_us)
+
+    def start_forwarding(
+        self, previous: PointCatalog, points: GatewayPoints, activation_us: int, closed_at_us: int
+    ) -> None:
+        """Forward the readings of this shard's gateways that the change from `previous` to `points` has moved."""
+        is_local = points.catalog.gateways.area % self._context.config.shard_count == self._replica.shard
         previous_keys = previous.newest_gateway_keys.items()
         if keys := [key for name, key in previous_keys if is_local[key] and points.gateway_keys[name] != key]:
-            task = asyncio.create_task(self._copier.forward_readings(points, keys, self._context.clock.get_time_us()))
+            task = asyncio.create_task(
+                self._copier.forward_readings(points, keys, activation_us, closed_at_us, lambda: self._context.system)
+            )
             self._forward_tasks.add(task)
             task.add_done_callback(self._forward_tasks.discard)
+
+    @property
+    def is_forwarding(self) -> bool:
+        return bool(self._forward_tasks)
 
     def handle_backlog(self, connection: GatewayConnection) -> None:
         if connection.backlog_reading_count:

@@ -11,6 +11,7 @@ from gridtwin.log.client import ShardClient
 from gridtwin.log.replica import Replica
 from gridtwin.log.retention import RetentionPlanner
 from gridtwin.log.service import LogService
+from gridtwin.rollout.move_recovery import MoveRecovery
 from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.process import retain_freed_memory
 from gridtwin.telemetry.service import FrameService
@@ -38,6 +39,9 @@ async def run_node(context: NodeContext) -> None:
             group.create_task(ShardHistory(context, replica).run())
             await frame_service.ready.wait()
             await ingest_server.ready.wait()
+            recovery = MoveRecovery(context, replica, frame_service, ingest_server)
+            await recovery.load_progress()
+            group.create_task(recovery.run())
             context.set_ready()
 
     codec = ParquetCodec(context.models.locate_active_model, context.data_directory.parent)

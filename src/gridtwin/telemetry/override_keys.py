@@ -1,5 +1,7 @@
 """In the log and between nodes, `Override.sensor_index` is a permanent key; elsewhere it is a row of one model."""
 
+from collections.abc import Sequence
+
 import msgspec
 import numpy as np
 
@@ -57,6 +59,12 @@ def find_moved_row(catalog: PointCatalog, sensor_key: int) -> int | None:
     """Return the row of a sensor that had `sensor_key` until the last move of its gateway."""
     keys = list_later_keys(catalog, sensor_key)
     return catalog.find_sensor_row(keys[0]) if keys else None
+
+
+def has_gateway_left(old: PointCatalog, new: PointCatalog, areas: Sequence[int]) -> bool:
+    """Return whether a gateway that is in one of `areas` in `old` has a later key in `new`."""
+    keys = old.gateway_key[np.isin(old.gateways.area[old.gateway_key], areas)]
+    return bool(np.isin(new.gateways.id[len(old.gateways) :], old.gateways.id[keys]).any())
 
 
 def get_override_area(catalog: PointCatalog, stored: Override) -> int:

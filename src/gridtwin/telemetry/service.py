@@ -24,7 +24,7 @@ from gridtwin.telemetry.arrivals import ArrivalMeter
 from gridtwin.telemetry.columns import encode_columns, get_array_bytes
 from gridtwin.telemetry.layout import TableLayout
 from gridtwin.telemetry.live_table import LiveTable
-from gridtwin.telemetry.override_keys import convert_to_stored
+from gridtwin.telemetry.override_keys import convert_to_stored, has_gateway_left
 from gridtwin.telemetry.overrides import Override
 from gridtwin.telemetry.queries import TelemetryQueries
 from gridtwin.telemetry.scan import EntryScan, compute_digests, read_reading_page
@@ -186,14 +186,18 @@ class FrameService:
     def _activate_table(self, live: LiveTable) -> None:
         previous, self._active_table = self._active_table, live
         old, new = previous.layout.catalog, live.layout.catalog
-        has_moved = np.isin(new.gateways.id[len(old.gateways) :], old.gateways.id[old.gateway_key[previous.gateways]])
-        if previous.table is not None and has_moved.any() and previous.table.overrides.select_unexpired(0):
+        has_moved = has_gateway_left(old, new, self._areas)
+        if previous.table is not None and has_moved and previous.table.overrides.select_unexpired(0):
             self._tables.append(previous)  # It follows the log after `models` has released it.
             queries = TelemetryQueries(new.system, ShardClient(self._context))
             task = asyncio.create_task(forward_report_evidence(previous.table, self._areas, queries))
             self._forward_tasks.add(task)
             task.add_done_callback(self._forward_tasks.discard)
             task.add_done_callback(lambda _: self._release_table(previous))
+
+    @property
+    def is_forwarding(self) -> bool:
+        return bool(self._forward_tasks)
 
     def _release_table(self, table: LiveTable) -> None:
         self._tables.remove(table)

@@ -52,7 +52,7 @@ class StatusBackfill:
 
     def record_event_time(self, newest_event_time_us: int) -> None:
         if self._recent_counts is None and newest_event_time_us >= self._complete_from_us + STATUS_LOOKBACK_US:
-            self._recent_counts = self._resolve_cuts([self._replica.get_cut()]) or None
+            self._recent_counts = intersect_cuts(self._replica, [self._replica.get_cut()]) or None
 
     def require_readings(self, table: TelemetryTable, request: FramesRequest) -> None:
         """Raise UnavailableError until `table` has the readings for the crew reports in `request.areas`."""
@@ -64,7 +64,7 @@ class StatusBackfill:
         reports = reports[is_relevant & (reports["created_at_us"] < self._complete_from_us)]
         if not len(reports):
             return
-        counts, recent_counts = self._resolve_cuts(request.previous_cuts), self._recent_counts
+        counts, recent_counts = intersect_cuts(self._replica, request.previous_cuts), self._recent_counts
         if recent_counts is not None and all(counts.get(key, 0) >= count for key, count in recent_counts.items()):
             return
         tasks = self._scans.setdefault(table, {})
@@ -75,14 +75,6 @@ class StatusBackfill:
             if not task.done():
                 raise UnavailableError(f"the statuses after the crew reports of areas={request.areas} are being read")
             task.result()
-
-    def _resolve_cuts(self, cuts: Sequence[bytes]) -> dict[int, int]:
-        """Return the entry counts of the intersection of `cuts`. It is empty if the checkpoint of one is lost."""
-        try:
-            resolved = [self._replica.resolve_cut(cut) for cut in cuts or [b""]]
-        except DataDeletedError:
-            return {}
-        return {key: min(counts.get(key, 0) for counts in resolved) for key in resolved[0]}
 
     async def _add_readings(self, table: TelemetryTable, reports: RecordArray, previous_counts: dict[int, int]) -> None:
         layout, cut, previous_cut = table.layout, self._replica.get_cut(), encode_cut(None, previous_counts)
@@ -115,6 +107,15 @@ class StatusBackfill:
                     await asyncio.sleep(RETRY_DELAY_S)
         finally:
             is_cancelled = True
+
+
+def intersect_cuts(replica: Replica, cuts: Sequence[bytes]) -> dict[int, int]:
+    """Return the entry counts of the intersection of `cuts`. It is empty if the checkpoint of one is lost."""
+    try:
+        resolved = [replica.resolve_cut(cut) for cut in cuts or [b""]]
+    except DataDeletedError:
+        return {}
+    return {key: min(counts.get(key, 0) for counts in resolved) for key in resolved[0]}
 
 
 def _find_newest_time(layout: TableLayout, scan: EntryScan, areas: Sequence[int], start_us: int, end_us: int) -> int:

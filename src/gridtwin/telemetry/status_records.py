@@ -64,12 +64,14 @@ def list_report_evidence(table: TelemetryTable, areas: Sequence[int]) -> list[Ov
     return records
 
 
-async def forward_report_evidence(table: TelemetryTable, areas: Sequence[int], queries: TelemetryQueries) -> None:
+async def forward_report_evidence(
+    table: TelemetryTable, areas: Sequence[int], queries: TelemetryQueries, duration_s: float = FORWARD_DURATION_S
+) -> None:
     """Copy the evidence in `table` to the keys of the gateways that the model of `queries` has just moved.
 
     `model apply` has copied the overrides before the activation, but the old keys get readings until after it.
     """
-    deadline_s, forwarded = time.monotonic() + FORWARD_DURATION_S, set[Override]()
+    deadline_s, forwarded = time.monotonic() + duration_s, set[Override]()
 
     async def forward_record(record: Override) -> None:
         sensor_key = convert_to_stored(table.layout.system, record).sensor_index

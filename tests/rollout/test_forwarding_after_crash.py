@@ -13,9 +13,7 @@ from tests.rollout.support import save_model
 from tests.rollout.test_moved_gateways import cluster, create_tied_model  # noqa: F401
 
 
-@pytest.mark.parametrize("cluster", [2], indirect=True)
-@pytest.mark.xfail(raises=AssertionError, reason="Q14: a restarted log node does not resume the forwarding")
-async def test_restarted_log_nodes_forward_the_readings_of_the_earlier_key(cluster, small_system, monkeypatch):  # noqa: F811
+def crash_old_shard_at_activation(cluster, monkeypatch):  # noqa: F811
     processes, remove_fence = cluster.supervisor.processes, OverrideGuard.remove_fence
     names = [node.name for node in cluster.supervisor.config.get_nodes("log") if node.shard == 0]
 
@@ -24,13 +22,18 @@ async def test_restarted_log_nodes_forward_the_readings_of_the_earlier_key(clust
         processes.start(names)
         await remove_fence(guard)
 
+    monkeypatch.setattr(OverrideGuard, "remove_fence", restart_old_shard)  # It directly follows the activation.
+
+
+@pytest.mark.parametrize("cluster", [2], indirect=True)
+async def test_restarted_log_nodes_forward_the_readings_of_the_earlier_key(cluster, small_system, monkeypatch):  # noqa: F811
     async def has_voltage_reading():
         parameters = {"bus_id": cluster.bus_id, "time": format_time(update.as_of_us + 1)}
         parameters["version"] = (await cluster.client.get_status()).version
         items = (await cluster.client.request_json("GET", "/v1/provenance", parameters))["readings"]
         return any(item["kind"] == "voltage_pu" and item["event_time"] for item in items)
 
-    monkeypatch.setattr(OverrideGuard, "remove_fence", restart_old_shard)  # It directly follows the activation.
+    crash_old_shard_at_activation(cluster, monkeypatch)
     cluster.field.values[cluster.gateway_id] = cluster.values
     await cluster.wait_for_later_state()
     update = first_update = await cluster.client.get_update()
