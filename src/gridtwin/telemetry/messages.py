@@ -80,6 +80,12 @@ class OverridesRequest(msgspec.Struct, frozen=True):
     selection: OverrideSelection = "active"
 
 
+class ReportEvidenceRequest(msgspec.Struct, frozen=True):
+    """Answered with `list_report_evidence` of the table for `model_hash`, with sensor keys."""
+
+    model_hash: str
+
+
 class ReadingsRequest(CancellableRequest, frozen=True):
     sensor_ranges: list[tuple[int, int]]
     """Half-open ranges of sensor keys."""

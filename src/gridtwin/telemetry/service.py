@@ -24,13 +24,14 @@ from gridtwin.telemetry.arrivals import ArrivalMeter
 from gridtwin.telemetry.columns import encode_columns, get_array_bytes
 from gridtwin.telemetry.layout import TableLayout
 from gridtwin.telemetry.live_table import LiveTable
+from gridtwin.telemetry.moved_reports import EvidenceFetcher
 from gridtwin.telemetry.override_keys import convert_to_stored, has_gateway_left
 from gridtwin.telemetry.overrides import Override
 from gridtwin.telemetry.queries import TelemetryQueries
 from gridtwin.telemetry.scan import EntryScan, compute_digests, read_reading_page
 from gridtwin.telemetry.scan_pacing import ScanPacer
 from gridtwin.telemetry.status_backfill import StatusBackfill
-from gridtwin.telemetry.status_records import StatusRecorder, forward_report_evidence
+from gridtwin.telemetry.status_records import StatusRecorder, forward_report_evidence, list_report_evidence
 from gridtwin.telemetry.table import TelemetryTable
 from gridtwin.telemetry.warmup import warm_up_kernels
 
@@ -92,6 +93,8 @@ class FrameService:
         )
         self._active_table = table
         self._forward_tasks: set[asyncio.Task[None]] = set()
+        self._shards = ShardClient(context)
+        self._fetchers: dict[LiveTable, EvidenceFetcher] = {}
         self._tables = [table]
         """Those of `models`, and the one that is being prepared."""
         self._lag_us = np.full(area_count, MIN_LAG_US, np.int64)
@@ -113,6 +116,7 @@ class FrameService:
         server.register(messages.EventTimesRequest, self._list_event_times)
         server.register(messages.IntervalsRequest, self._list_intervals)
         server.register(messages.OverridesRequest, self._list_overrides)
+        server.register(messages.ReportEvidenceRequest, self._list_report_evidence)
         server.register(messages.ReadingsRequest, self._read_readings)
         server.register(messages.DigestsRequest, self._compute_digests)
         self._replica.add_listener(self._add_entry)
@@ -181,15 +185,18 @@ class FrameService:
         except BaseException:
             self._release_table(table)
             raise
+        if table.table is not None:
+            self._fetchers[table] = EvidenceFetcher(self._replica, self._shards, active.layout.catalog, table.table)
         return table
 
     def _activate_table(self, live: LiveTable) -> None:
         previous, self._active_table = self._active_table, live
+        self._fetchers.pop(live, None)
         old, new = previous.layout.catalog, live.layout.catalog
         has_moved = has_gateway_left(old, new, self._areas)
         if previous.table is not None and has_moved and previous.table.overrides.select_unexpired(0):
             self._tables.append(previous)  # It follows the log after `models` has released it.
-            queries = TelemetryQueries(new.system, ShardClient(self._context))
+            queries = TelemetryQueries(new.system, self._shards)
             task = asyncio.create_task(forward_report_evidence(previous.table, self._areas, queries))
             self._forward_tasks.add(task)
             task.add_done_callback(self._forward_tasks.discard)
@@ -201,6 +208,7 @@ class FrameService:
 
     def _release_table(self, table: LiveTable) -> None:
         self._tables.remove(table)
+        self._fetchers.pop(table, None)
 
     def _record_omission(self) -> None:
         self._backfill.record_omission(self._context.clock.get_time_us())
@@ -254,6 +262,9 @@ class FrameService:
             notice = messages.LagNotice(request.areas, lag_us)
             self._extend_lag(notice)
             self._notify_peers(notice)
+        fetcher = self._fetchers.get(self.models.values.get(request.model_hash, self.models.active))
+        if fetcher is not None and (reports := fetcher.select_reports(request.areas, request.as_of_us)):
+            return self._build_frames_with_evidence(request, fetcher, reports)
         if all(self._replica.contains_cut(cut) for cut in request.previous_cuts):
             return self._build_frames(request)
         return self._build_frames_after_cuts(request)
@@ -268,6 +279,12 @@ class FrameService:
             for member in self._replica.get_members():
                 if member.name != self._context.node.name:
                     self._replica.get_peer_client(member.name, "log").notify(notice)
+
+    async def _build_frames_with_evidence(
+        self, request: messages.FramesRequest, fetcher: EvidenceFetcher, reports: list[Override]
+    ) -> messages.FramesResponse:
+        await fetcher.fetch_evidence(reports)
+        return await self._build_frames_after_cuts(request)
 
     async def _build_frames_after_cuts(self, request: messages.FramesRequest) -> messages.FramesResponse:
         try:
@@ -331,6 +348,15 @@ class FrameService:
         index = table.overrides
         selectors = {"active": index.select_active, "unexpired": index.select_unexpired, "later": index.select_later}
         return [convert_to_stored(table.layout.system, item) for item in selectors[request.selection](request.as_of_us)]
+
+    async def _list_report_evidence(self, request: messages.ReportEvidenceRequest) -> list[Override]:
+        await self._replica.wait_until_complete(COMPLETENESS_TIMEOUT_S)
+        for live in self._tables:
+            if (system := live.layout.system).content_hash == request.model_hash:
+                if live.table is None:
+                    raise UnavailableError(f"log node {self._context.node.name} is rebuilding its table")
+                return [convert_to_stored(system, item) for item in list_report_evidence(live.table, self._areas)]
+        return []  # This node has activated a later model, and forwards the evidence.
 
     def _require_current_selection(self, point_count: int | None) -> None:
         if point_count is not None and point_count < len(self.models.active.layout.catalog):
