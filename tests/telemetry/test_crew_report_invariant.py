@@ -13,6 +13,7 @@ import pytest
 
 from gridtwin.log.entries import Entry
 from gridtwin.model.frame import Evidence
+from gridtwin.model.sensors import Quality
 from gridtwin.protocol.batch import MAX_EVENT_TIME_US
 from gridtwin.telemetry.columns import decode_columns, split_frames
 from gridtwin.telemetry.messages import FramesRequest
@@ -198,3 +199,39 @@ async def test_a_slowly_scanned_sensor_adds_a_bounded_number_of_entries(shard, l
     assert len(shard.entries) < 49 + 40
     shard.restart_node()
     assert await shard.publish_versions(5) == (last_position == OPEN, False)
+
+
+async def require_unapplied_report(shard):
+    for change_table in (shard.restart_node, shard.move_gateways, shard.restart_node):
+        assert not (await shard.publish_versions(45))[0]
+        assert not is_applied(view_table(shard.build_table(shard.time_s), shard.time_s))
+        assert len(shard.entries) < 20
+        change_table()
+
+
+@pytest.mark.parametrize(
+    "readings",
+    [
+        [(10, CLOSED)],
+        [(10, OPEN, Quality.INVALID)],
+        [(20 + 0.6 * index, (CLOSED, OPEN)[index % 2]) for index in range(9)],
+    ],
+    ids=["conflict", "flag", "chatter"],
+)
+async def test_late_readings_invalidate_a_logged_agreement(shard, readings):
+    shard.add_reading(("cb-second", 1, CLOSED))
+    await shard.publish_versions(10)
+    shard.add_reading(("cb-second", 10, OPEN))
+    assert await shard.publish_versions(60) == (True, False)
+    for reading in readings:
+        shard.add_reading(("cb-second", *reading))
+    await require_unapplied_report(shard)
+
+
+async def test_a_suppressed_sensor_does_not_explain_the_dispute_of_an_unusable_one(shard):
+    shard.add_override(create_override("cb-change", 0, 1000))
+    for reading in (("cb-change", 1, CLOSED), ("cb-second", 1, CLOSED), ("cb-second", 2, CLOSED)):
+        await shard.publish_version()
+        shard.add_reading(reading)
+    shard.add_reading(("cb-second", 2, CLOSED, Quality.INVALID))
+    await require_unapplied_report(shard)

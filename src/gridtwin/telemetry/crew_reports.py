@@ -33,7 +33,10 @@ class _Statuses(NamedTuple):
     times_us: Int64Array
     agreed_us: Int64Array
     differed_us: Int64Array
-    """The last reading after the report with its position, and with the other; or 0."""
+    """The last reading after the report with its position, and with the other; or 0, also if `is_unusable`."""
+    has_reading: BoolArray
+    has_differed: BoolArray
+    """These two do not depend on `is_unusable`."""
     is_unusable: BoolArray
     record_count: Int64Array
     needs_record: BoolArray
@@ -51,8 +54,8 @@ class CrewReports:
         self._arrays = arrays
         self._intervals = intervals
         self._overrides = overrides
-        self._logged: Int64Array = np.zeros((len(arrays.position_times_us), 4), np.int64)
-        """For each status sensor, `times_us` and `record_count` of its newest LoggedStatus."""
+        self._logged: Int64Array = np.zeros((len(arrays.position_times_us), 5), np.int64)
+        """For each status sensor, `times_us`, `record_count` and `is_unusable` of its newest LoggedStatus."""
         self._pending: list[tuple[int, LoggedStatus]] = []
         """With their sensor indices, until their area's as-of time reaches their event time."""
 
@@ -73,7 +76,7 @@ class CrewReports:
                 self._pending.append((sensor, item))
             else:
                 row = self._logged[layout.status_index[sensor]]
-                row[:] = max(row.tolist(), [*item.times_us, item.record_count], key=_get_record_rank)
+                row[:] = max(row.tolist(), [*item.times_us, item.record_count, item.is_unusable], key=_get_record_rank)
 
     def create_copies(self, areas: Sequence[int], as_of_us: int, only_unlogged: bool = False) -> list[Override]:
         """Return the reports in `areas` that are not overruled, with the statuses that have followed them, if any."""
@@ -81,13 +84,12 @@ class CrewReports:
         if not len(reports):
             return []
         statuses = self._merge_statuses(reports, as_of_us)
-        is_selected = statuses.needs_record if only_unlogged else (statuses.agreed_us | statuses.differed_us) > 0
+        is_selected = statuses.needs_record if only_unlogged else statuses.has_reading
         records: dict[int, list[LoggedStatus]] = {}
         for row in np.flatnonzero(is_selected).tolist():
             sensor_id = self._layout.system.sensors.id[statuses.sensors[row]].decode()
-            record = LoggedStatus(
-                sensor_id, tuple(statuses.times_us[row].tolist()), int(statuses.record_count[row]) + 1
-            )
+            times_us, record_count = tuple(statuses.times_us[row].tolist()), int(statuses.record_count[row]) + 1
+            record = LoggedStatus(sensor_id, times_us, record_count, bool(statuses.is_unusable[row]))
             records.setdefault(int(statuses.reports["sensor_index"][row]), []).append(record)
         return [
             replace(item, statuses=tuple(records[item.sensor_index]))
@@ -130,7 +132,7 @@ class CrewReports:
         is_settled = (differed_us <= agreed_us) & _are_statuses_known(statuses, is_used, agreed_us)
         is_applied = ~is_fresh & ~is_contradicted & (~is_marked | is_settled)
         # Beyond MAX_RECORD_COUNT, a sensor that has differed may have done so again before the lookback.
-        is_unlogged = is_used & (statuses.record_count >= MAX_RECORD_COUNT) & (statuses.differed_us > 0)
+        is_unlogged = is_used & (statuses.record_count >= MAX_RECORD_COUNT) & statuses.has_differed
         is_applied &= ~statuses.compute_maxima(is_unlogged) | (agreed_us >= as_of_us - STATUS_LOOKBACK_US)
         breakers["change_age_us"][rows[is_applied & is_different]] = NO_AGE_US
         rows, reports = rows[is_applied], reports[is_applied]
@@ -161,16 +163,20 @@ class CrewReports:
         logged[logged.max(axis=1) <= min_time_us] = 0  # Of an earlier report.
         times_us, is_unusable = logged[:, :3].copy(), np.zeros(len(sensors), np.bool_)
         merge_statuses(self._arrays, sensors, times_us, is_unusable)
+        is_logged = times_us.max(axis=1) == logged.max(axis=1)
+        is_unusable |= is_logged & (logged[:, 4] > 0)
         agreed_us, differed_us = _split_times(times_us, reports)
-        agreed_us *= ~is_unusable & (agreed_us > reports["created_at_us"])
+        agreed_us *= agreed_us > reports["created_at_us"]
         is_newest = differed_us == times_us.max(axis=1)
-        differed_us *= ~is_unusable & (differed_us > np.where(is_newest, min_time_us, reports["created_at_us"]))
+        differed_us *= differed_us > np.where(is_newest, min_time_us, reports["created_at_us"])
         newest_us = np.maximum(agreed_us, differed_us)
         needs_record = (newest_us > logged.max(axis=1)) & (logged[:, 3] < MAX_RECORD_COUNT)
         needs_record |= (differed_us > 0) & (_split_times(logged, reports)[1] <= min_time_us)
+        needs_record |= is_logged & is_unusable & (logged[:, 4] == 0)
         needs_record &= newest_us <= as_of_us - LOGGING_AGE_US
         return _Statuses(
-            start, reports, sensors, times_us, agreed_us, differed_us, is_unusable, logged[:, 3], needs_record
+            *(start, reports, sensors, times_us, agreed_us * ~is_unusable, differed_us * ~is_unusable),
+            *(newest_us > 0, differed_us > 0, is_unusable, logged[:, 3], needs_record),
         )
 
     def _find_operations(self, statuses: _Statuses, is_differing: BoolArray) -> Int64Array:
@@ -205,8 +211,8 @@ def _split_times(times_us: Int64Array, reports: RecordArray) -> tuple[Int64Array
 
 def _get_record_rank(row: list[int]) -> tuple[int, ...]:
     """A total order, so that the order of arrival does not matter."""
-    first_us, open_us, closed_us, record_count = row
-    return max(open_us, closed_us), min(open_us, closed_us), record_count, -first_us, open_us
+    first_us, open_us, closed_us, record_count, is_unusable = row
+    return max(open_us, closed_us), is_unusable, min(open_us, closed_us), record_count, -first_us, open_us
 
 
 def _has_passed(times_us: Int64Array, as_of_us: int | Int64Array) -> BoolArray:

@@ -50,6 +50,8 @@ class LoggedStatus(msgspec.Struct, frozen=True):
     times_us: tuple[int, int, int]
     record_count: int
     """Of this sensor and crew report, with this record."""
+    is_unusable: bool = False
+    """Whether the newest of the readings is chatter, or has a copy with a flag or another value."""
 
 
 class Override(msgspec.Struct, frozen=True):

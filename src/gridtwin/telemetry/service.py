@@ -4,6 +4,7 @@ import asyncio
 import math
 import time
 from collections.abc import Callable, Coroutine, Iterator, Sequence
+from functools import cached_property
 from typing import Any, TypeVar
 
 import numpy as np
@@ -93,7 +94,6 @@ class FrameService:
         )
         self._active_table = table
         self._forward_tasks: set[asyncio.Task[None]] = set()
-        self._shards = ShardClient(context)
         self._fetchers: dict[LiveTable, EvidenceFetcher] = {}
         self._tables = [table]
         """Those of `models`, and the one that is being prepared."""
@@ -107,6 +107,10 @@ class FrameService:
         self._backfill = StatusBackfill(replica, self._areas)
         self._recorder = StatusRecorder(replica)
         warm_up_kernels()
+
+    @cached_property
+    def _shards(self) -> ShardClient:
+        return ShardClient(self._context)
 
     async def run(self) -> None:
         server = self._context.server
