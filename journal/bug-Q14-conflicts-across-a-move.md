@@ -24,6 +24,15 @@ The first attempt forwarded empty batches, because `encode_batch` leaves `readin
 
 **Cost.** Three copies of about 5 s of each moved gateway's readings.
 
-**Remains.** The progress is not durable: a replica that crashes at the activation relies on the other two, which may have read
-earlier. If all three crash, past states at the activation lack the gateway's readings: tests/known_bugs/test_forwarding_after_crash.py.
-A log node could repeat the forwarding at its start; that was not built. Readings from over 5 s before the activation are not forwarded, which matters only for sensors whose readings last longer.
+## A crash before the forwarding
+
+**Cause.** The progress was not durable. If all three replicas crashed at the activation, past states of that time lacked the gateway's readings.
+
+**Fix.** A log node records the activation up to which it has forwarded. At its start, it repeats the forwarding for later moves, up to 60 s after each.
+A forwarding that a later model change overtook was refused for ever, by reading; each attempt now names the active model.
+
+**Test.** tests/rollout/test_forwarding_after_crash.py.
+
+**Cost.** The file `forwarded.json` on each log node. After such a start, the node loads the earlier model and scans up to 76 s of its log in the background.
+
+**Remains**, by reading. Readings from over 5 s before the activation are not forwarded, which matters only for sensors whose readings last longer.

@@ -14,4 +14,17 @@ reports' sensors and their ended suppressions to the new keys, until they are du
 
 **Cost.** A second table for 10 s on a shard that has overrides and loses a gateway.
 
-**Remains**, by reading. The report applies from the activation until the first replica has forwarded, and stays if all three crash before.
+## The first versions after the move, and a crash
+
+The report still applied from the activation until the first replica had forwarded, and for good if all three crashed before.
+
+**Fix.** Until it has activated the model, the new shard fetches the evidence from the old one and logs it before each frame with a moving report.
+A restarted log node [repeats the forwarding](bug-Q14-conflicts-across-a-move.md), from a table of the old model with the entries that its last version lacked.
+
+**Rejected.** Withholding every moving report until the old shard has forwarded: correct reports would lapse at each move.
+
+**Test.** `test_the_first_version_after_a_move_does_not_revive_the_report`, and the case with a crash beside it.
+
+**Cost.** In one run, the first four versions after such a move were 0.09 to 0.14 s apart instead of 0.05 s. If the old shard does not answer, those versions lack the new area's frame.
+
+**Remains.** While all replicas of the old shard are down, the new shard cannot know the readings that they acknowledged after its last fetch, and the report applies.
