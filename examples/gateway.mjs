@@ -13,7 +13,7 @@ import tls from "node:tls";
 
 const FORMAT_VERSION = 1;
 const [BATCH, HELLO, ACKNOWLEDGEMENT, WELCOME, REDIRECT, FAILURE, REFUSAL, REJECTION] = [1, 2, 16, 17, 18, 19, 20, 21];
-const [CLOCK_REQUEST, CLOCK_RESPONSE] = [4, 24];
+const [CLOCK_REQUEST, CLOCK_RESPONSE, CLOCK_WARNING] = [4, 24, 25];
 const [PREFIX_SIZE, HEADER_SIZE, READING_SIZE, MAX_READING_COUNT] = [8, 56, 10, 65536];
 const FLUSH_INTERVAL_MS = 100;
 const RESPONSE_TIMEOUT_MS = 2000;
@@ -257,6 +257,8 @@ function handleMessage(connection, dialled, message) {
     }
   } else if (type === CLOCK_RESPONSE) {
     handleClusterTime(connection, content.time_us);
+  } else if (type === CLOCK_WARNING && connection.requestedAtUs === null) {
+    requestClusterTime(connection);
   } else if (type === FAILURE && content.code !== "unavailable") {
     exitWithError(content.message);
   } else if (type === REFUSAL && unacknowledged.has(content.batch_id)) {

@@ -13,6 +13,10 @@ latest-value table. Both clients judge a batch again if its claim ends later.
 
 **Remainder.** A sent batch keeps its verdict if it has no claim, or if the node cannot state that time: it has not caught
 up with a peer in the last second, or rebuilt its table after the gateway's last claim had left the lookback.
+The gateway cannot distinguish two histories. (a) The batch is stored, its acknowledgement is lost, and the machine is
+paused. (b) The machine is paused, and the batch is lost. A flag is wrong in (a) and required in (b). Only a search of the log
+for each such reading would decide it; that has not been tried. The order of batches does not: a node can refuse a claiming
+batch and store a later one, and replay uses another connection.
 
 **Test.** tests/ingest/test_clock_evidence.py, `test_a_pause_in_an_outage_flags_what_no_node_has_stored`;
 tests/ingest/test_sample_gateway.py, the test with `lost_batch`. The remainder is in tests/known_bugs/test_gateway_clocks.py.

@@ -27,13 +27,21 @@ it for the epoch's whole past, nothing else renewed it, and an undecided one cou
 **No fix.** (a) A machine is paused for 2 s at the start of an outage. (b) It is paused at the end. All its clocks stand
 still, so both send the same bytes. In (a) the whole backlog is 2 s early, so both get it flagged. A clock that loses
 time faster than 200 ppm looks the same. Conversely, a pause of under 200 ppm of the outage (2.9 s in 4 h) looks like a
-drift, and is interpolated. On an open connection, a pause of under 10 s goes unnoticed until the next sample.
+drift, and is interpolated.
+
+**On an open connection.** A pause of under 10 s went unnoticed until the next sample, up to 10 s later. Now a node that
+sees a lag of over 1 s sends a ClockWarning, and both clients take a sample at once. The batches before its result remain.
+(c) The machine is paused for 2 s, and then stamps and sends a batch. (d) It stamps and sends the batch, and the link
+delays it for 2 s. The gateway has read the same clocks, and the node receives the same bytes at the same time. To decide,
+the node would have to hold or refuse the batch of (d), and so delay a correct clock's readings whenever its link or the
+node is congested. Tests: tests/ingest/test_clock_offsets.py, those with `open_connection`. Cost: one message type, and one
+more sample per second while a connection lags.
 
 **Rejected.** Interpolating every change: it stores half of (a) as good. Exempting a final batch from the node's check
 with `IS_OF_OTHER_CLOCK`: batches in flight just after a pause would bypass it.
 
 **Test.** tests/ingest/test_clock_periods.py; tests/ingest/test_clock_verdicts.py, the tests with `drift`, `pause`,
-`refuses_for_its_lag`, `slow_welcome` and `cluster_clock`; tests/ingest/test_sample_gateway.py. History (b) is in
+`refuses_for_its_lag`, `slow_welcome` and `cluster_clock`; tests/ingest/test_sample_gateway.py. Histories (b) and (c) are in
 tests/known_bugs/test_gateway_clocks.py.
 
 **Cost.** Two message types, which a gateway uses only if the Welcome offers them, and one exchange for each gateway

@@ -10,7 +10,7 @@ correction within a process, a restart within one boot, and a reboot after any W
 that send the same bytes: (a) a gateway with a right clock boots offline at 11:00, spools, and reboots; (b) it boots
 offline at 12:00 with a clock that says 11:00, spools, and reboots. Neither the spool nor the node has a second clock
 for that boot. A drift across 1 s on an open connection also still counts for up to 30 s, or
-[10 s](bug-J4-J8-Q3-dated-clock-verdicts.md) if the gateway samples the cluster clock.
+until the [next ClockWarning](bug-J4-J8-Q3-dated-clock-verdicts.md), about 1 s, if the gateway samples the cluster clock.
 
 **Test.** tests/ingest/test_clock_verdicts.py, `test_a_spooled_reading_is_judged_by_the_clock_that_stamped_it` and
 `test_readings_from_an_outage_are_judged_by_each_epoch_of_the_clock`.

@@ -13,7 +13,7 @@ import pytest
 from gridtwin.client.gateway_clock import GatewayClock
 from gridtwin.client.spool import Spool, create_record
 from gridtwin.protocol.batch import READING_DTYPE, create_batches, decode_batch
-from tests.ingest.harness import TIMEOUT_S, AdjustableClock, start_shard
+from tests.ingest.harness import TIMEOUT_S, AdjustableClock, start_shard, wait_until
 from tests.ingest.test_clock_evidence import replay_spool
 from tests.ingest.test_clock_verdicts import SLOW, gateway_machine, pause_machine, read_qualities, simulate_reboot
 
@@ -169,3 +169,34 @@ def test_a_clock_that_small_steps_keep_correct_flags_no_history(monotonic_clock,
         monotonic_clock.time_us += 10**7
         clock.record_cluster_time(clock.read_time_us(), monotonic_clock.time_us)
         assert [list_qualities(clock, batch, clock.find_stamp(batch)) for batch in batches] == [[0]] * len(batches)
+
+
+async def test_a_pause_on_an_open_connection_is_noticed_after_the_first_batch(shard, gateway_machine, monkeypatch):
+    monkeypatch.setattr("gridtwin.client.gateway_clock.SAMPLE_INTERVAL_S", math.inf)
+    monkeypatch.setattr("gridtwin.ingest.clocks.MAX_UNPROVEN_DURATION_US", math.inf)
+    async with shard.create_client(clock=gateway_machine) as client:
+        await wait_until(shard.list_intervals)
+        pause_machine(gateway_machine, 2)
+        await wait_until(lambda: client._clock.is_wrong)
+        client.report("v", 1.0)
+        await client.drain(TIMEOUT_S)
+    assert read_qualities(shard) == {1: SLOW}
+
+
+async def test_a_delay_on_an_open_connection_causes_no_flag_or_refusal(shard, monkeypatch):
+    on_refused = Mock()
+    async with shard.create_client(on_refused=on_refused) as client:
+        await wait_until(shard.list_intervals)
+        live, messages = client._delivery.live, []
+        monkeypatch.setattr(live.link, "handle_tick", lambda _: None)
+        with monkeypatch.context() as patch:
+            patch.setattr(live, "write_message", messages.append)
+            client.report("v", 1.0)
+            client.flush()
+            await asyncio.sleep(1.5)
+        live.write_message(b"".join(messages))
+        await client.drain(TIMEOUT_S)
+        client.report("v", 2.0)
+        await client.drain(TIMEOUT_S)
+    assert read_qualities(shard) == {1: 0, 2: 0}
+    on_refused.assert_not_called()

@@ -195,3 +195,20 @@ async def test_the_javascript_gateway_judges_a_lost_batch_again_after_a_pause(is
                 connection.writer.write(wire.encode_control(welcome))
                 qualities.append(await receive_quality(connection))
     assert qualities == [0, expected]
+
+
+@pytest.mark.skipif(shutil.which("node") is None, reason="the sample gateway needs Node.js")
+async def test_the_javascript_gateway_answers_a_clock_warning_with_a_request():
+    connections = asyncio.Queue()
+    server = await asyncio.start_server(lambda *ends: connections.put_nowait(RawConnection(*ends)), "127.0.0.1", 0)
+    host, port = server.sockets[0].getsockname()
+    async with server, run_gateway(f"{host}:{port}", "credential"), asyncio.timeout(TIMEOUT_S):
+        connection = await connections.get()
+        with contextlib.closing(connection.writer):
+            await connection.receive()
+            sensors = wire.SensorTable(["a"], [], [])
+            welcome = wire.Welcome([(host, port)], sensors, time_us=get_system_time_us(), accepts_clock_requests=True)
+            connection.writer.write(wire.encode_control(welcome) + wire.encode_control(wire.ClockWarning()))
+            data = await connection.reader.read()  # Without a response, the gateway closes it before its next sample.
+    messages = wire.MessageSplitter(wire.MAX_CONTROL_SIZE).split_messages(data)
+    assert wire.MessageType.CLOCK_REQUEST in [message[4] for message in messages]

@@ -126,6 +126,8 @@ class _Connection(asyncio.Protocol):
             self._handle_cluster_time(wire.decode_control(message, wire.ClockResponse).time_us)
         elif message_type == MessageType.ACKNOWLEDGEMENT and len(message) == wire.ACKNOWLEDGEMENT.size:
             owner.handle_acknowledgement(wire.ACKNOWLEDGEMENT.unpack(message)[3])
+        elif message_type == MessageType.CLOCK_WARNING:
+            self.request_cluster_time()
         elif message_type == MessageType.REFUSAL:
             owner.handle_control(wire.decode_control(message, wire.Refusal))
         elif message_type == MessageType.REJECTION:

@@ -29,6 +29,7 @@ from gridtwin.protocol.batch import (
 MAX_CLOCK_LAG_US = MAX_CLOCK_LEAD_US
 MAX_LEAD_CHANGE_US = 500_000
 """A gateway's lead that differs from its verified one by more than this may be caused by this node's clock."""
+WARNING_INTERVAL_US = 1_000_000
 
 
 class ClockedConnection(Protocol):
@@ -50,6 +51,7 @@ class _Lag:
         self.sent_at_us = 0
         """Of the last batch."""
         self.was_idle = False
+        self.next_warning_us = start_us
 
     @property
     def is_clock_slow(self) -> bool:
@@ -107,8 +109,11 @@ class ClockMonitor:
 
     def check_batches(
         self, connections: Sequence[ClockedConnection], payload: bytearray, results: RecordArray, now_us: int
-    ) -> None:
-        """Flag the readings of slow clocks in the validated `payload`, and set the verdict of undecidable batches."""
+    ) -> list[int]:
+        """Flag the readings of slow clocks in the validated `payload`, and set the verdict of undecidable batches.
+
+        Returns the rows whose connection is due a ClockWarning.
+        """
         leads_us, gateways = results["clock_lead_us"], results["gateway_index"]
         is_checked = (results["verdict"] <= Verdict.REPLAY) & (results["stamped_from_us"] < MAX_EVENT_TIME_US)
         is_lagging = leads_us < -MAX_CLOCK_LAG_US
@@ -116,8 +121,13 @@ class ClockMonitor:
         if self._lags or is_selected.any():
             watched = {*self._lags, *(connections[row] for row in np.flatnonzero(is_selected).tolist())}
             is_selected = is_checked & np.array([connection in watched for connection in connections])
+        warning_rows = []
         for row in np.flatnonzero(is_selected).tolist():
             self._check_batch(connections[row], payload, results[row : row + 1], now_us)
+            lag = self._lags.get(connections[row])
+            if lag is not None and not lag.is_clock_slow and now_us >= lag.next_warning_us:
+                lag.next_warning_us = now_us + WARNING_INTERVAL_US
+                warning_rows.append(row)
         self._last_sent_at_us[gateways[is_checked]] = now_us + np.minimum(leads_us[is_checked], 0)
         is_correct = is_checked & (np.abs(leads_us) <= MAX_CLOCK_LAG_US)
         self._correct_at_us[gateways[is_correct]] = now_us + np.minimum(leads_us[is_correct], 0)
@@ -129,6 +139,7 @@ class ClockMonitor:
                 self._wrong_clocks.record_clock(
                     *results[["gateway_index", "stamped_from_us", "clock_lead_us"]][row].item()
                 )
+        return warning_rows
 
     def _check_batch(self, connection: ClockedConnection, payload: bytearray, result: RecordArray, now_us: int) -> None:
         lead_us, offset, gateway, from_us = result[

@@ -23,7 +23,7 @@ from gridtwin.ingest.wrong_clocks import WrongClockTable
 from gridtwin.log.entries import EntryId, StreamKind
 from gridtwin.log.segment import RECORD_VERSION, get_record_bytes
 from gridtwin.protocol.batch import READING_SIZE
-from gridtwin.protocol.gateway import ACKNOWLEDGEMENT, Refusal, RefusalCause, encode_control
+from gridtwin.protocol.gateway import ACKNOWLEDGEMENT, ClockWarning, Refusal, RefusalCause, encode_control
 from gridtwin.protocol.packing import BatchPacker, copy_batches
 from gridtwin.runtime.clock import ClusterClock
 
@@ -171,7 +171,9 @@ class Committer:
         )
         self.points.mark_batches(np.frombuffer(payload, np.uint8), results)
         clocks.check_leads(results, is_time_verified)
-        clocks.check_batches(connections, payload, results, now_us)
+        for row in clocks.check_batches(connections, payload, results, now_us):
+            if connections[row].judges_own_clock:
+                connections[row].send_control(ClockWarning())
         self._shares.check_batches(results, self._log.free_bytes)
         flawless_count, reading_count, min_time_us, max_time_us = self._admission.admit_batches(
             results, self._log.get_pending_bytes(StreamKind.LIVE), self._log.get_pending_bytes(StreamKind.REPLAY)

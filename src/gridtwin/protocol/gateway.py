@@ -41,6 +41,7 @@ class MessageType(IntEnum):
     CREDIT = 22
     MEMBERSHIP = 23
     CLOCK_RESPONSE = 24
+    CLOCK_WARNING = 25
 
 
 class SensorTable(msgspec.Struct, frozen=True):
@@ -104,6 +105,10 @@ class ClockRequest(msgspec.Struct, frozen=True):
 class ClockResponse(msgspec.Struct, frozen=True):
     time_us: int | None
     """The cluster clock between the ClockRequest and this message, or None if the node could not verify it."""
+
+
+class ClockWarning(msgspec.Struct, frozen=True):
+    """A batch arrived over 1 s after its `sent_at_us`. A ClockRequest shows the gateway whether its clock is slow."""
 
 
 class Redirect(msgspec.Struct, frozen=True):
@@ -174,6 +179,7 @@ Control = (
     | Credit
     | Membership
     | ClockResponse
+    | ClockWarning
 )
 ControlType = TypeVar("ControlType", bound=Control)
 _MESSAGE_TYPES = {message_type.name.title().replace("_", ""): message_type for message_type in MessageType}
