@@ -71,6 +71,8 @@ class Outcome:
 
 def solve_base_case(case: Case, published_mva: ComplexArray) -> BaseCase:
     case.offset_mva = np.zeros_like(case.offset_mva)
+    if case.network.mode == "dc":
+        case.half_open_mw = np.nan_to_num(published_mva.real) * (case.is_closed & ~case.is_closed[::-1])
     solution = solve_case(case)
     if case.response is not None:
         reference_pu, magnitude_pu = case.response.reference_pu, solution.magnitude_pu

@@ -63,6 +63,8 @@ class Case:
     """Shape (2, branch_count): what the base case adds to a solved flow while the branch carries power."""
     loss_mw: FloatArray
     """For each bus, in DC mode: its share of the version's losses, which a DC power flow lacks."""
+    half_open_mw: FloatArray | None = None
+    """Shape (2, branch_count), in DC mode: what each branch draws for as long as it stays open at one end."""
     response: VoltageResponse | None = None
     """None if every injection of the model has constant power."""
 

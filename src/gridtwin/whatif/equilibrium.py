@@ -130,7 +130,10 @@ def _compute_withdrawals(case: Case) -> ComplexArray:
     """Return the loads and `loss_mw`, less the offsets of open branches, which the other branches carry instead."""
     network = case.network
     rows = np.flatnonzero(~network.is_conducting)
-    offset_mva = sum_by_index(network.ends[:, rows].ravel(), case.offset_mva[:, rows].ravel(), len(case.load_mva))
+    end_mva = case.offset_mva[:, rows]
+    if case.half_open_mw is not None:
+        end_mva -= case.half_open_mw[:, rows] * case.is_closed[:, rows]
+    offset_mva = sum_by_index(network.ends[:, rows].ravel(), end_mva.ravel(), len(case.load_mva))
     return np.asarray(_sum_loads(case) + case.loss_mw - offset_mva)
 
 

@@ -248,7 +248,9 @@ def _describe_outcome(
 
     # A branch that is open at one end has no offset in `base.flow_mva`, and no flow at all in DC mode.
     is_end_lost = (base.solution.is_energized & ~solution.is_energized)[get_branch_ends(base.case)]
-    earlier_mva = np.where(is_end_lost, base.solution.flow_mva + base.offset_mva, base.flow_mva)
+    is_opened = np.isin(grid.branches.id, outcome.steps[0].opened_branch_ids)
+    is_compared = is_end_lost | is_opened | outcome.is_carrying
+    earlier_mva = np.where(is_compared, base.solution.flow_mva + base.offset_mva, base.flow_mva)
     change_mva = np.nan_to_num(np.abs(flow_mva - earlier_mva)).max(axis=0)
     is_loading_changed = np.abs(loading_percent - base_percent) > MIN_LOADING_CHANGE_PERCENT
     rows = np.flatnonzero((change_mva > MIN_FLOW_CHANGE_PU * grid.base_mva) | is_loading_changed)
