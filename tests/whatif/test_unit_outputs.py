@@ -7,6 +7,9 @@ import pandapower
 import pytest
 
 from gridtwin.model.state import Label
+from gridtwin.whatif.cascade import solve_base_case
+from gridtwin.whatif.case import build_case, get_published_flows
+from gridtwin.whatif.equilibrium import Relief, find_equilibrium
 from tests.whatif.cases import run_actions
 from tests.whatif.networks import create_network, estimate_network, get_final_flow, solve_network
 
@@ -19,21 +22,39 @@ def get_change(result, branch_id):
     return next(item for item in result.flow_changes if item.branch_id == branch_id)
 
 
-@pytest.mark.parametrize("lost_index", [0, 1])
-def test_units_of_coupled_buses_start_from_their_published_reactive_power(tmp_path, lost_index):
+def estimate_coupled_units(directory, max_q_mvar):
+    """Return the network, its system and a state in which the second unit supplies 5 Mvar."""
     net = create_network(4, (0, 1), (1, 2))
     pandapower.create_ext_grid(net, 0, 1.0)
     pandapower.create_load(net, 1, 120, 70)
     pandapower.create_switch(net, 3, 2, "b")
-    pandapower.create_gens(net, [2, 3], 40, 1.02, max_p_mw=100)
-    system, state = estimate_network(tmp_path, net)
+    pandapower.create_gens(net, [2, 3], 40, 1.02, max_p_mw=100, min_q_mvar=-100, max_q_mvar=[100, max_q_mvar])
     total_mvar = solve_network(net).res_gen.q_mvar.sum()
+    model = copy.deepcopy(net)
+    pandapower.set_user_pf_options(model, enforce_q_lims=True)
+    system, state = estimate_network(directory, model, solve_network(net))
     (coupler,) = np.flatnonzero(system.grid.branches.id == COUPLER_ID)
     for cells, values in (
         (state.buses[2:4, 2:], [[40, total_mvar - 5], [40, 5]]),
         (state.branches[coupler, :4], [40, 5, -40, -5]),
     ):
         cells["value"], cells["sigma"], cells["label"] = values, 0.02, Label.OBSERVED
+    return net, system, state
+
+
+def test_a_coupled_unit_leaves_its_limit_when_the_other_unit_is_relieved(tmp_path):
+    _, system, state = estimate_coupled_units(tmp_path, 10)
+    base = solve_base_case(build_case(system, state, "ac")[0], get_published_flows(state))
+    case, solution = base.case.copy(), base.solution
+    for change_mvar, expected_mvar in ((20, 10), (-20, 5)):
+        case.load_mva[2] += 1j * change_mvar
+        solution = find_equilibrium(case, solution, Relief(), base.case.voltage_pu, allow_cold_start=False)
+        assert solution.generator_q_mvar[1] == pytest.approx(expected_mvar, abs=0.1)
+
+
+@pytest.mark.parametrize("lost_index", [0, 1])
+def test_units_of_coupled_buses_start_from_their_published_reactive_power(tmp_path, lost_index):
+    net, system, state = estimate_coupled_units(tmp_path, 100)
     result = run_actions(system, state, [("lose_generator", lost_index + 1)])
     net.gen.loc[lost_index, "in_service"] = False
     assert get_change(result, COUPLER_ID).q_from_mvar == pytest.approx(solve_network(net).res_gen.q_mvar[1], abs=0.2)
@@ -74,6 +95,15 @@ def test_a_unit_that_runs_although_the_model_has_it_out_of_service_can_be_lost(t
     result, flow_mw = run_with_changed_unit(tmp_path, model, "gen", in_service=True)
     assert flow_mw == pytest.approx(solve_network(model).res_line.p_from_mw[0], abs=0.1)
     assert any("[1], have no known status and are online" in text for text in result.assumptions)
+
+
+@pytest.mark.parametrize("scheduled_mw", [0, 5])
+def test_the_export_of_a_battery_starts_no_unit(tmp_path, scheduled_mw):
+    model = create_feeder()
+    pandapower.create_gen(model, 2, 50, 1.02, max_p_mw=200, in_service=False)
+    pandapower.create_storage(model, 2, scheduled_mw, 10)
+    result, _ = run_with_changed_unit(tmp_path, model, "storage", ("lose_branch", 0), p_mw=-5.0)
+    assert result.lost_mw == pytest.approx(80, abs=0.1)
 
 
 def test_a_static_generator_without_a_schedule_has_an_output_within_its_rating(tmp_path):

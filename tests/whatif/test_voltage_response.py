@@ -226,9 +226,10 @@ def test_an_island_sheds_until_its_load_at_the_new_voltage_fits_the_capacity(tmp
     assert 59 < get_final_flow(system, state, run_actions(system, state, [("lose_branch", 0)]), 1) < 60.05
 
 
-@pytest.mark.parametrize("has_generator", [False, True])
-def test_the_version_corrects_the_source_voltage_of_an_extended_ward(tmp_path, has_generator):
+@pytest.mark.parametrize(("has_generator", "has_limits"), [(False, True), (True, True), (True, False)])
+def test_the_version_corrects_the_source_voltage_of_an_extended_ward(tmp_path, has_generator, has_limits):
     truth = create_parallel_network(20, 3)
+    pandapower.set_user_pf_options(truth, enforce_q_lims=has_limits)
     pandapower.create_xward(truth, 1, 0, 0, 0, 0, 0.2, 1, 1.02)
     if has_generator:
         # No reading divides Q between the ward and the unit, so the unit is at its scheduled 0 Mvar.

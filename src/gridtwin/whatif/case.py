@@ -151,7 +151,9 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
     error_mvar = compensators.compute_errors(live_magnitude, OUTPUT_SIGMAS * state.buses["sigma"][:, 0])
     # A deviation that nothing else at its bus explains refutes the model's voltage behind an extended ward.
     is_regulating = is_running & ~np.isnan(generators.voltage_setpoint_pu)
-    reserves = np.clip([generators.min_q_mvar, generators.max_q_mvar], -UNLIMITED_MW, UNLIMITED_MW) - generators.q_mvar
+    q_limits = np.stack([generators.min_q_mvar, generators.max_q_mvar])
+    q_limits = np.where(np.abs(q_limits) < UNLIMITED_MW, q_limits, np.sign(q_limits) * np.abs(generators.p_mw))
+    reserves = q_limits - generators.q_mvar
     bounds = limits + sum_by_index(bus, (reserves[0] + 1j * reserves[1]) * is_regulating, bus_count)
     excess_mvar = np.abs(deviation_mvar - np.clip(deviation_mvar, bounds.real, bounds.imag))
     is_refuted = excess_mvar > error_mvar + LOAD_UNCERTAINTY * np.abs(loads.scheduled_mva)
@@ -173,6 +175,8 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
         tolerance[:, 0],
     )
     sources = concatenate_tables([division.generators, regulators])
+    started_rows = np.flatnonzero(is_started)
+    sources.max_p_mw[started_rows] = sources.p_mw[started_rows]
     setpoint, published_pu = sources.voltage_setpoint_pu, magnitude[sources.bus_index]
     sources = replace(sources, voltage_setpoint_pu=np.where(np.isnan(setpoint + published_pu), setpoint, published_pu))
     is_external = np.pad(is_external, (0, len(regulators)))
@@ -289,7 +293,9 @@ def _find_started_generators(grid: Grid, state: State) -> BoolArray:
     capacity_mw[generators.dc_line_number > 0] = UNLIMITED_MW
     limit_mw = np.bincount(bus, capacity_mw * generators.is_in_service, len(cells)) + OUTPUT_SIGMAS * cells["sigma"]
     is_exporting = cells["value"] > limit_mw + POWER_RESOLUTION_PU * grid.base_mva
-    is_exporting &= (grid.buses.load_p_mw >= 0) & ~grid.buses.is_slack
+    # A load may be storage, which can export too. Without a schedule, it shows only in `is_zero_injection`.
+    is_exporting &= (grid.buses.load_p_mw == 0) & ~grid.buses.is_slack
+    is_exporting &= grid.buses.is_zero_injection | (np.bincount(bus, generators.is_in_service, len(cells)) > 0)
     is_candidate = ~generators.is_in_service & ~(generators.dc_line_number > 0)
     return np.asarray(is_candidate & is_exporting[bus] & ~_find_known_statuses(generators, state))
 
@@ -298,6 +304,7 @@ def _find_hidden_generators(grid: Grid, state: State) -> BoolArray:
     """Return the units that may be online, and that share their bus or have an unknown injection."""
     generators, bus = grid.generators, grid.generators.bus_index
     is_shared = np.bincount(bus, generators.is_in_service)[bus] > generators.is_in_service
+    is_shared |= ~generators.is_in_service & ~grid.buses.is_zero_injection[bus]
     is_hidden = is_shared | ((grid.buses.load_p_mw != 0) | (state.buses["label"][:, 2] == Label.UNKNOWN))[bus]
     is_offline = (_find_known_statuses(generators, state) & ~generators.is_in_service) | _find_dead_buses(state)[bus]
     return np.asarray(is_hidden & ~is_offline)

@@ -16,7 +16,7 @@ from gridtwin.whatif import newton
 from gridtwin.whatif.case import Case
 from gridtwin.whatif.network import TOLERANCE_PU, NodeSolution
 from gridtwin.whatif.starts import join_voltages
-from gridtwin.whatif.units import share_reactive_power
+from gridtwin.whatif.units import compute_reactive_ranges, share_reactive_power
 
 REACTIVE_TOLERANCE_MVAR = 1.0
 REACTIVE_TOLERANCE_FRACTION = 0.01
@@ -418,6 +418,7 @@ def _limit_reactive(case: Case, voltages: _Voltages) -> bool:
     is_released = is_source & (limit * (voltage_pu - generators.voltage_setpoint_pu) > tolerance_pu)
     case.release_count += is_released
     is_regulating = is_source & (limit == 0)
+    is_released |= is_source & _find_relieved_generators(case, voltages.generator_q_mvar, is_regulating)
     is_limited = is_regulating & (np.abs(excess_mvar) > compute_reactive_tolerances(case))
     keeps_regulator = np.bincount(island, is_released | (is_regulating & ~is_limited)) > 0
     for index in set(island[is_limited & ~keeps_regulator[island]].tolist()):
@@ -425,6 +426,19 @@ def _limit_reactive(case: Case, voltages: _Voltages) -> bool:
     generators.q_mvar[is_limited] = limited_mvar[is_limited]
     limit[is_limited], limit[is_released] = np.sign(excess_mvar[is_limited]), 0
     return bool((is_limited | is_released).any())
+
+
+def _find_relieved_generators(case: Case, q_mvar: FloatArray, is_regulating: BoolArray) -> BoolArray:
+    """Return those at a limit whose share is within it again, at a node whose voltage another generator holds."""
+    node = case.network.structure.bus_node[case.generators.bus_index]
+    (midpoint_mvar, range_mvar), regulator_count = (
+        compute_reactive_ranges(case.generators),
+        np.bincount(node, is_regulating)[node],
+    )
+    fraction = (q_mvar - midpoint_mvar - case.reactive_bias_mvar) / range_mvar
+    node_fraction = np.bincount(node, fraction * is_regulating)[node] / np.maximum(regulator_count, 1)
+    reserve_mvar = case.reactive_limit * (fraction - node_fraction) * range_mvar
+    return np.asarray((regulator_count > 0) & (reserve_mvar > compute_reactive_tolerances(case)))
 
 
 def _relieve_reactive(case: Case, voltages: _Voltages, relief: Relief) -> bool:

@@ -87,6 +87,12 @@ def divide_injections(
     )
 
 
+def compute_reactive_ranges(generators: Generators) -> FloatArray:
+    """Return the midpoints and the widths in Mvar, shape (2, generator_count)."""
+    min_mvar, max_mvar = np.clip([generators.min_q_mvar, generators.max_q_mvar], -5e4, 5e4)
+    return np.stack([(min_mvar + max_mvar) / 2, np.maximum(max_mvar - min_mvar, 1e-3)])
+
+
 def share_reactive_power(
     generators: Generators,
     rows: IndexArray | BoolArray,
@@ -98,8 +104,8 @@ def share_reactive_power(
 
     The other arrays have one item for each of `rows`.
     """
-    min_mvar, max_mvar = np.clip([generators.min_q_mvar[rows], generators.max_q_mvar[rows]], -5e4, 5e4)
-    range_mvar, start_mvar = np.maximum(max_mvar - min_mvar, 1e-3), (min_mvar + max_mvar) / 2 + bias_mvar
+    midpoint_mvar, range_mvar = compute_reactive_ranges(generators)[:, rows]
+    start_mvar = midpoint_mvar + bias_mvar
     deviation_mvar = total_mvar - np.bincount(group, start_mvar)[group]
     return np.asarray(start_mvar + deviation_mvar * range_mvar / np.bincount(group, range_mvar)[group])
 
