@@ -9,7 +9,9 @@
 | Z33 | An islanded 60 MW unit ended at 69 MW | Load was shed once, at the earlier voltage | The island is balanced again at the solved voltages |
 | Z34 | An extended ward with a wrong source voltage changed the lost load, and a generator's Q | The model's voltage was trusted against the version | It is fitted where nothing else explains the published Q |
 
-**Test.** The last four tests of tests/whatif/test_voltage_response.py.
+A falling voltage likewise took a unit below its minimum output. An SVC with incomplete data was refused; it keeps its constant power.
+
+**Test.** One for each, in tests/whatif/test_voltage_response.py.
 
 **Cost.** Up to 20 more power flows in a step, only in models with voltage dependence; not timed. An SVC that regulates to another setpoint
 than the model's is simulated without regulation.

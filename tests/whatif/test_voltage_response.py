@@ -244,3 +244,25 @@ def test_the_version_corrects_the_source_voltage_of_an_extended_ward(tmp_path, h
     if has_generator:
         truth.gen["in_service"] = False
         assert_flow_matches(run_actions(system, state, [("lose_generator", 1)]), solve_network(truth), line=0)
+
+
+@pytest.mark.parametrize("is_controlled", [False, True])
+@pytest.mark.parametrize("cell", [{"thyristor_firing_angle_degree": np.nan}, {"x_l_ohm": np.nan}, {"x_cvar_ohm": 0.0}])
+def test_an_svc_with_incomplete_data_is_imported(tmp_path, cell, is_controlled):
+    model = create_model("svc")
+    model.svc = model.svc.assign(controllable=is_controlled, **cell)
+    pandapower.to_json(model, str(tmp_path / "model.json"))
+    has_limits = is_controlled and "thyristor_firing_angle_degree" in cell
+    assert len(load_model(tmp_path / "model.json")[0].compensators) == has_limits
+
+
+def test_a_falling_voltage_takes_no_unit_below_its_minimum_output(tmp_path):
+    model = create_network(3, (0, 1), (0, 1), (2, 0))
+    model.line.loc[1, "x_ohm_per_km"] = 30.0
+    pandapower.create_gen(model, 0, 40, 1.02, slack=True, max_p_mw=100)
+    pandapower.create_gen(model, 2, 30, 1.02, min_p_mw=30, max_p_mw=100)
+    pandapower.create_load(model, 1, 70, 25)
+    ELEMENTS["impedance_load"](model)
+    system, state = estimate_network(tmp_path, model)
+    result = run_actions(system, state, [("lose_branch", 0)])
+    assert get_final_flow(system, state, result, 2) == pytest.approx(30, abs=0.05)

@@ -261,9 +261,8 @@ def find_equilibrium(
                 reactive_round_count, collapse_round_count = 0, collapse_round_count + 1
                 if collapse_round_count > MAX_COLLAPSE_ROUND_COUNT or not _relieve_reactive(case, voltages, relief):
                     previous, balancing_round_count = _complete_solution(case, voltages), balancing_round_count + 1
-                    if balancing_round_count > MAX_BALANCING_ROUND_COUNT or not _is_capacity_exceeded(case, previous):
+                    if balancing_round_count > MAX_BALANCING_ROUND_COUNT or not _limit_outputs(case, previous):
                         return previous
-                    np.minimum(case.generators.p_mw, case.generators.max_p_mw, out=case.generators.p_mw)
                 _rebalance_islands(case, previous, relief)
         elif (is_collapsed & ~is_restarted).any():
             scale = np.abs(base_voltage_pu / case.voltage_pu)
@@ -280,12 +279,18 @@ def find_equilibrium(
         voltages = _solve_ac(case)
 
 
-def _is_capacity_exceeded(case: Case, solution: Solution) -> bool:
-    """Return whether the loads' response to the solved voltages has taken a generator beyond its capacity."""
-    generators = case.generators
-    is_exceeded = generators.p_mw > generators.max_p_mw + TOLERANCE_PU * case.grid.base_mva
+def _limit_outputs(case: Case, solution: Solution) -> bool:
+    """Clip the outputs that the response to the solved voltages took beyond a limit. Return whether there are any."""
+    if case.response is None:
+        return False
+    generators, island = case.generators, solution.island_index[case.generators.bus_index]
     is_running = generators.is_in_service & (solution.magnitude_pu[generators.bus_index] > 0)
-    return case.response is not None and bool((is_exceeded & is_running).any())
+    is_minimum_feasible = np.bincount(island, np.where(is_running, generators.p_mw - generators.min_p_mw, 0)) > 0
+    minimum_mw = np.where(is_minimum_feasible[island], generators.min_p_mw, -np.inf)
+    limited_mw = np.clip(generators.p_mw, minimum_mw, generators.max_p_mw)
+    is_limited = is_running & (np.abs(limited_mw - generators.p_mw) > TOLERANCE_PU * case.grid.base_mva)
+    generators.p_mw[is_limited] = limited_mw[is_limited]
+    return bool(is_limited.any())
 
 
 def shed_load(case: Case, is_shed: BoolArray, fraction: FloatArray | float) -> float:

@@ -24,13 +24,16 @@ def get_load_fractions(network: Network) -> FloatArray:
 def add_compensators(builder: GridBuilder, network: Network) -> None:
     rows, (bus, is_in_service) = network["svc"], network.locate_buses("svc")
     rows, bus = rows.select(is_in_service), bus[is_in_service]
-    is_controlled, fixed_deg = rows.get_flags("controllable", True), rows.get_numbers("thyristor_firing_angle_degree")
+    is_controlled = rows.get_flags("controllable", True)
+    fixed_deg = rows.get_numbers("thyristor_firing_angle_degree", np.nan)
     limits_deg = rows.get_numbers("min_angle_degree", 90), rows.get_numbers("max_angle_degree", 180)
     angle_rad = np.deg2rad(np.where(is_controlled, limits_deg, fixed_deg))
-    reactor_siemens = (2 * (np.pi - angle_rad) + np.sin(2 * angle_rad)) / (np.pi * rows.get_numbers("x_l_ohm"))
-    limits = -(reactor_siemens + 1 / rows.get_numbers("x_cvar_ohm")) * builder.buses.base_kv[bus] ** 2
+    reactor_siemens = (2 * (np.pi - angle_rad) + np.sin(2 * angle_rad)) / (np.pi * rows.get_numbers("x_l_ohm", 0))
+    limits = -(reactor_siemens + 1 / rows.get_numbers("x_cvar_ohm", 0)) * builder.buses.base_kv[bus] ** 2
     setpoint = np.where(is_controlled, rows.get_numbers("set_vm_pu", 1), np.nan)
-    builder.add_compensators(bus, setpoint, susceptance_limits=(limits.min(axis=0), limits.max(axis=0)))
+    is_complete = np.isfinite(limits).all(axis=0)
+    lowest, highest = np.sort(limits[:, is_complete], axis=0)
+    builder.add_compensators(bus[is_complete], setpoint[is_complete], susceptance_limits=(lowest, highest))
 
     for name in ("xward", "ssc", *VSC_TABLES):
         rows, (bus, is_in_service) = network[name], network.locate_buses(name)
