@@ -35,4 +35,4 @@ A forwarding that a later model change overtook was refused for ever, by reading
 
 **Cost.** The file `forwarded.json` on each log node. After such a start, the node loads the earlier model and scans up to 76 s of its log in the background.
 
-**Remains**, by reading. Readings from over 5 s before the activation are not forwarded, which matters only for sensors whose readings last longer.
+Slowly scanned readings last longer than 5 s, so the forwarding starts at the model's greatest reading age. tests/ingest/test_forwarding.py tests that, and the retry.

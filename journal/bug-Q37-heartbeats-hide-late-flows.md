@@ -12,7 +12,13 @@ for one head instead of one for each report and gateway, and estimates each time
 
 **Cost.** Two past frames of one area whenever a gateway at an applied report falls silent, and one past state for each review.
 
-**Remains**, by reading. Only the time of a gateway's newest reading is reviewed, so timely readings of its other sensors hide late flows.
+## Timely readings of other sensors
+
+They hid late flows too, because only the time of a gateway's newest reading was reviewed. The table now also keeps the time of its newest batch that arrived expired.
+
+**Test.** `test_late_flows_of_gateways_with_a_newer_reading_overrule_a_report`.
+
+**Cost.** One review for each second of a replay by a gateway at an applied report, with the same pauses.
 
 ## Readings without claims
 

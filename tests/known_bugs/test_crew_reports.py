@@ -1,18 +1,26 @@
 """Open bugs in how readings dispute and overrule crew reports."""
 
+import asyncio
+import signal
+
 import numpy as np
 import pytest
 
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.times import get_system_time_us
+from gridtwin.rollout.apply import ModelRollout
 from tests.estimation.support import create_case
-from tests.history.support import send_readings
+from tests.history.support import send_readings, wait_for_complete_version
+from tests.rollout.support import wait_until
+from tests.rollout.test_moved_gateways import cluster  # noqa: F401
+from tests.rollout.test_moved_reports import move_after_late_operation
 from tests.telemetry.support import CLOSED, OPEN
+from tests.telemetry.test_crew_report_invariant import shard  # noqa: F401
 from tests.telemetry.test_overruling import site  # noqa: F401
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="Q36: a status change overrules a report before flows can confirm it")
-async def test_a_failing_contact_does_not_overrule_a_report_that_flows_confirm(site):  # noqa: F811
+@pytest.mark.xfail(raises=AssertionError, reason="Q36: no record says that flows have confirmed the report")
+async def test_a_failing_contact_does_not_overrule_a_report_when_its_flows_end(site):  # noqa: F811
     system, sensors = site.system, np.arange(len(site.system.sensors))
     case = create_case(system)
     breaker = int(np.abs(case.branch_truth[system.breakers.branch_index, 0]).argmax())
@@ -21,4 +29,40 @@ async def test_a_failing_contact_does_not_overrule_a_report_that_flows_confirm(s
     for position in (CLOSED, CLOSED, *[OPEN] * 6):
         values[(system.sensors.kind == SensorKind.BREAKER) & (system.sensor_target_index == breaker)] = position
         await send_readings(site.supervisor, system, sensors, np.full(len(sensors), get_system_time_us()), values)
+    await asyncio.sleep(6)
+    await wait_for_complete_version(site.supervisor)
     assert not (await site.client.list_overrides())[-1].overruled_at
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Q53: the versions of release 0.3.0 have logged no marks")
+async def test_a_dispute_from_before_an_upgrade_holds(shard):  # noqa: F811
+    shard.add_reading(("cb-second", 0.5, CLOSED))
+    shard.time_s = 60  # Versions have evaluated the reading, so the backfill omits it.
+    shard.restart_node()
+    assert await shard.publish_versions(5) == (False, False)
+
+
+@pytest.mark.parametrize("cluster", [2], indirect=True)
+@pytest.mark.xfail(raises=AssertionError, reason="Q35: a moved report applies while its old shard is down")
+async def test_a_move_without_the_old_shard_does_not_revive_a_report(cluster, small_system, monkeypatch):  # noqa: F811
+    names = [node.name for node in cluster.supervisor.config.get_nodes("log") if node.shard == 0]
+    request_activation = ModelRollout._request_activation
+
+    async def stop_old_shard(*arguments):
+        cluster.supervisor.processes.stop(names, signal.SIGKILL)
+        names.clear()
+        return await request_activation(*arguments)
+
+    async def fetch_position():
+        return next(item for item in (await cluster.client.get_state())["breakers"] if item["id"] == breaker_id)[
+            "position"
+        ]
+
+    async def has_frame():
+        return (await fetch_position())["reason"] != "no_frame"
+
+    monkeypatch.setattr(ModelRollout, "_request_activation", stop_old_shard)
+    breaker_id = await move_after_late_operation(cluster, small_system, monkeypatch)
+    await cluster.wait_for_later_state()
+    await wait_until(has_frame)
+    assert (await fetch_position())["value"] != "open"

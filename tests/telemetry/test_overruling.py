@@ -12,14 +12,14 @@ from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.initialization import get_profile_path
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.model.assembly import build_system
-from gridtwin.model.frame import Evidence
+from gridtwin.model.frame import NO_AGE_US, Evidence
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position, SensorKind
 from gridtwin.model.state import Label, Reason
 from gridtwin.model.times import get_system_time_us, parse_time
 from gridtwin.runtime.profile import load_gateway_profiles, load_profile
 from gridtwin.telemetry.layout import STATUS_LOOKBACK_US
 from gridtwin.telemetry.overrides import Override
-from gridtwin.versions.overruling import Overruler
+from gridtwin.versions.overruling import Overruler, find_contradictions
 from tests.estimation.support import AS_OF_US, create_case, create_system, find_meshed_branches, replace_branches
 from tests.history.support import create_supervisor, get_whole_state, send_readings, wait_for_complete_version
 from tests.polling import TIMEOUT_S
@@ -230,3 +230,26 @@ async def test_flows_before_a_long_restart_overrule_an_earlier_report(site):
     processes.start([*log_names, "history-0", "sequencer-0"])
     await sending
     await wait_until_overruled(site)
+
+
+async def test_late_flows_of_gateways_with_a_newer_reading_overrule_a_report(site):
+    await report_loaded_breaker_open(site)
+    time_us, sensors = get_system_time_us() + 100_000, np.flatnonzero(site.system.sensors.kind == SensorKind.VOLTAGE_PU)
+    await asyncio.sleep(7)
+    times_us, values = np.full(len(sensors), get_system_time_us()), create_case(site.system).value[sensors]
+    await send_readings(site.supervisor, site.system, sensors, times_us, values)
+    await send_analog_readings(site, time_us)
+    await wait_until_overruled(site)
+
+
+@pytest.mark.parametrize("is_open", [False, True])
+def test_a_status_change_overrules_a_report_unless_flows_without_claims_confirm_it(is_open):
+    system = create_system(120, 1)
+    branch = int(find_meshed_branches(system, False, 1)[0])
+    case = create_case(system, open_ends=[(branch, 0)] * is_open)
+    (frame,), row = case.get_frames(), case.find_breaker(branch, 0)
+    frame.gateway_age_us[:] = NO_AGE_US
+    names = ["evidence", "position", "sensor_position", "override_position", "change_age_us"]
+    frame.breakers[names][row] = Evidence.CONFLICT, Position.OPEN, Position.OPEN, Position.CLOSED, 100_000
+    contradictions = find_contradictions(system, 0, frame, estimate_frames(system, [frame], AS_OF_US))
+    assert any(item.is_final for item in contradictions) == is_open

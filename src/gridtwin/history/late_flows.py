@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from itertools import compress
+from itertools import compress, product
 
 import numpy as np
 import structlog
@@ -29,6 +29,9 @@ MAX_PAUSE_S = 20.0
 PAUSE_FACTOR = 4
 """Each pass is followed by a pause of this multiple of its duration, which leaves the node to its queries."""
 
+_TimeKey = tuple[int, int]
+"""A gateway, and a column of `TableArrays.gateway_event_time_us`."""
+
 logger = structlog.get_logger()
 
 
@@ -39,7 +42,7 @@ class LateFlowReviewer:
         self._reader = reader
         self._states = states
         self._queries = TelemetryQueries(context.system, shards)
-        self._reviewed_us: dict[int, dict[Override, dict[int, int]]] = {}
+        self._reviewed_us: dict[int, dict[Override, dict[_TimeKey, int]]] = {}
         """By shard, crew report, and gateway with a sensor on the report's branch: the event time that was reviewed."""
 
     async def run(self) -> None:
@@ -60,9 +63,11 @@ class LateFlowReviewer:
         for report in (item for items in overrides.values() for item in items):
             if report.position is not None and not report.overruled_at_us:
                 reviewed_us[report] = known.get(report) or dict.fromkeys(
-                    await asyncio.to_thread(_list_branch_gateways, system, report.sensor_index), report.created_at_us
+                    await asyncio.to_thread(_list_time_keys, system, report.sensor_index), report.created_at_us
                 )
-        times_us = await self._fetch_event_times(system, sorted({key for item in reviewed_us.values() for key in item}))
+        times_us = await self._fetch_event_times(
+            system, sorted({key[0] for item in reviewed_us.values() for key in item})
+        )
         now_us = self._context.clock.get_time_us()
         contradictions: dict[tuple[int, int], list[Contradiction]] = {}
         for report, report_reviewed_us in reviewed_us.items():
@@ -71,17 +76,18 @@ class LateFlowReviewer:
             except GridtwinError as error:
                 logger.debug("late_flow_review_failed", sensor_index=report.sensor_index, error=str(error))
 
-    async def _fetch_event_times(self, system: System, gateways: list[int]) -> dict[int, int]:
+    async def _fetch_event_times(self, system: System, gateways: list[int]) -> dict[_TimeKey, int]:
         """Ask every replica: after a restart, only one that has served frames has read the older entries."""
-        times_us, deadline_s = dict.fromkeys(gateways, 0), time.monotonic() + STATUS_TIMEOUT_S
+        times_us, deadline_s = dict.fromkeys(product(gateways, range(2)), 0), time.monotonic() + STATUS_TIMEOUT_S
         gateway_shards = get_gateway_areas(system)[gateways] % self._shards.shard_count
 
         async def fetch_member_times(member: NodeConfig, shard: int) -> None:
             request = EventTimesRequest(list(compress(gateways, gateway_shards == shard)), system.content_hash)
             with contextlib.suppress(GridtwinError):
-                response = await self._shards.call_member(member, request, list[int], deadline_s, "")
-                for gateway, time_us in zip(request.gateways, response, strict=True):
-                    times_us[gateway] = max(times_us[gateway], time_us)
+                response = await self._shards.call_member(member, request, list[tuple[int, int]], deadline_s, "")
+                for gateway, row in zip(request.gateways, response, strict=True):
+                    for column, time_us in enumerate(row):
+                        times_us[gateway, column] = max(times_us[gateway, column], time_us)
 
         shards = np.unique(gateway_shards).tolist()
         await asyncio.gather(
@@ -93,8 +99,8 @@ class LateFlowReviewer:
         self,
         system: System,
         report: Override,
-        reviewed_us: dict[int, int],
-        times_us: dict[int, int],
+        reviewed_us: dict[_TimeKey, int],
+        times_us: dict[_TimeKey, int],
         now_us: int,
         contradictions: dict[tuple[int, int], list[Contradiction]],
     ) -> None:
@@ -102,9 +108,9 @@ class LateFlowReviewer:
         gateway_areas = get_gateway_areas(system)
         area = int(gateway_areas[system.sensors.gateway_index[report.sensor_index]])
         breaker = int(system.sensor_target_index[report.sensor_index])
-        for gateway in reviewed_us:
-            time_us, gateway_area = times_us[gateway], int(gateway_areas[gateway])
-            if not reviewed_us[gateway] < time_us < now_us - MAX_READING_AGE_US:
+        for gateway, column in reviewed_us:
+            time_us, gateway_area = times_us[gateway, column], int(gateway_areas[gateway])
+            if not reviewed_us[gateway, column] < time_us < now_us - MAX_READING_AGE_US:
                 continue
             head = await self._wait_for_head(now_us)  # Its cuts contain the readings.
             if head.model_hash != system.content_hash:
@@ -120,7 +126,7 @@ class LateFlowReviewer:
                 for item in contradictions[time_us, area]:
                     if item.is_final and item.sensor_index == system.breakers.sensor_index[breaker]:
                         await mark_report(self._queries, item, time_us)
-            reviewed_us[gateway] = time_us
+            reviewed_us[gateway, column] = time_us
 
     async def _find_contradictions(
         self, system: System, head: Manifest, as_of_us: int, area: int
@@ -151,8 +157,8 @@ class LateFlowReviewer:
         return used[area].quantities.tobytes() == known[area].quantities.tobytes()
 
 
-def _list_branch_gateways(system: System, status_sensor: int) -> list[int]:
+def _list_time_keys(system: System, status_sensor: int) -> list[_TimeKey]:
     sensors = system.sensors
     rows = np.flatnonzero(sensors.element_index == sensors.element_index[status_sensor])
     rows = rows[ELEMENT_TYPES[sensors.kind[rows]] == ElementType.BRANCH]
-    return list(np.unique(sensors.gateway_index[rows]).tolist())
+    return list(product(np.unique(sensors.gateway_index[rows]).tolist(), range(2)))

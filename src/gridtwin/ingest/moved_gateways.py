@@ -16,7 +16,7 @@ from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.ingest.messages import EarlierBatches
 from gridtwin.ingest.points import GatewayPoints
 from gridtwin.log.client import ShardClient
-from gridtwin.model.sensors import MAX_READING_AGE_US, Quality
+from gridtwin.model.sensors import Quality, compute_max_reading_age_us
 from gridtwin.model.system import System
 from gridtwin.protocol.batch import (
     HAS_FUTURE_READINGS,
@@ -81,7 +81,8 @@ class BatchCopier:
 
         A log node acknowledges under the earlier key until it learns of the activation, at `closed_at_us`.
         """
-        start_us = min(activation_us, closed_at_us) - MAX_READING_AGE_US
+        max_age_us = int((await asyncio.to_thread(compute_max_reading_age_us, points.catalog.system.sensors)).max())
+        start_us = min(activation_us, closed_at_us) - max_age_us
         end_us = closed_at_us + MAX_CLOCK_LEAD_US + 1
         queries = TelemetryQueries(points.catalog.system, self._shards)
         catalog = queries.catalog

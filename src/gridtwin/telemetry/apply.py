@@ -242,7 +242,11 @@ def add_payload(
                 batch_time_us = header["base_time_us"] + header["newest_offset_us"]
                 newest_time_us = max(newest_time_us, batch_time_us)
                 times_us, gateway = table.gateway_event_time_us, header["gateway_index"]
-                times_us[gateway] = max(times_us[gateway], batch_time_us)
+                times_us[gateway, 0] = max(times_us[gateway, 0], batch_time_us)
+                expired_us = area_as_of_us[area] - MAX_READING_AGE_US
+                if header["base_time_us"] < expired_us:
+                    late_us = batch_time_us if batch_time_us < expired_us else header["base_time_us"]
+                    times_us[gateway, 1] = max(times_us[gateway, 1], late_us)
                 if batch_time_us <= area_as_of_us[area]:
                     due_count = _apply_batch(table, payload, offset, 0, area_as_of_us[area], due_count)
                 else:

@@ -71,7 +71,8 @@ class TableArrays(NamedTuple):
     """Whether a sensor's reading can count for longer than MAX_READING_AGE_US."""
     gateway_sensor_start: IndexArray
     gateway_event_time_us: Int64Array
-    """For each gateway, the newest event time that is not marked FUTURE, also of an expired reading."""
+    """For each gateway, the newest event time that is not marked FUTURE, also of an expired reading; and the
+    newest at which a batch begins or ends that had expired when the table got it."""
     selected_rows: RecordArray
     """Scratch space for the row numbers in `due_readings`."""
     batch_readings: RecordArray
@@ -151,7 +152,7 @@ class TableLayout:
             self.is_breaker,
             self.is_long_lived,
             self.gateway_sensor_start,
-            np.zeros(len(self.gateway_area), np.int64),
+            np.zeros((len(self.gateway_area), 2), np.int64),
             np.zeros(DUE_READING_COUNT + MAX_READING_COUNT, np.uint32),
             create_scratch(),
             np.zeros(DUE_READING_COUNT + MAX_READING_COUNT, DUE_DTYPE),

@@ -54,7 +54,7 @@ class RelayWatermark(msgspec.Struct, frozen=True):
 
 
 class EventTimesRequest(msgspec.Struct, frozen=True):
-    """Answered with the newest event time, not marked FUTURE, of each of `gateways`, or 0."""
+    """Answered with the rows of `TableArrays.gateway_event_time_us` for `gateways`."""
 
     gateways: list[int]
     """Rows of the model with `model_hash`."""
