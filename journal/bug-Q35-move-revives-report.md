@@ -27,4 +27,5 @@ A restarted log node [repeats the forwarding](bug-Q14-conflicts-across-a-move.md
 
 **Cost.** In one run, the first four versions after such a move were 0.09 to 0.14 s apart instead of 0.05 s. If the old shard does not answer, those versions lack the new area's frame.
 
-**Remains.** While all replicas of the old shard are down, the new shard cannot know the readings that they acknowledged after its last fetch, and the report applies.
+**Remains.** While all replicas of the old shard are down, the new shard cannot know the readings that they acknowledged after its last fetch, and the report applies:
+tests/known_bugs/test_crew_reports.py.

@@ -1,19 +1,17 @@
 """Open bugs in how readings dispute and overrule crew reports."""
 
 import asyncio
-import signal
 
 import numpy as np
 import pytest
 
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.times import get_system_time_us
-from gridtwin.rollout.apply import ModelRollout
 from tests.estimation.support import create_case
 from tests.history.support import send_readings, wait_for_complete_version
 from tests.rollout.support import wait_until
 from tests.rollout.test_moved_gateways import cluster  # noqa: F401
-from tests.rollout.test_moved_reports import move_after_late_operation
+from tests.rollout.test_moved_reports import kill_old_shard_before_activation, move_after_late_operation
 from tests.telemetry.support import CLOSED, OPEN
 from tests.telemetry.test_crew_report_invariant import shard  # noqa: F401
 from tests.telemetry.test_overruling import site  # noqa: F401
@@ -45,14 +43,6 @@ async def test_a_dispute_from_before_an_upgrade_holds(shard):  # noqa: F811
 @pytest.mark.parametrize("cluster", [2], indirect=True)
 @pytest.mark.xfail(raises=AssertionError, reason="Q35: a moved report applies while its old shard is down")
 async def test_a_move_without_the_old_shard_does_not_revive_a_report(cluster, small_system, monkeypatch):  # noqa: F811
-    names = [node.name for node in cluster.supervisor.config.get_nodes("log") if node.shard == 0]
-    request_activation = ModelRollout._request_activation
-
-    async def stop_old_shard(*arguments):
-        cluster.supervisor.processes.stop(names, signal.SIGKILL)
-        names.clear()
-        return await request_activation(*arguments)
-
     async def fetch_position():
         return next(item for item in (await cluster.client.get_state())["breakers"] if item["id"] == breaker_id)[
             "position"
@@ -61,7 +51,7 @@ async def test_a_move_without_the_old_shard_does_not_revive_a_report(cluster, sm
     async def has_frame():
         return (await fetch_position())["reason"] != "no_frame"
 
-    monkeypatch.setattr(ModelRollout, "_request_activation", stop_old_shard)
+    kill_old_shard_before_activation(cluster, monkeypatch)
     breaker_id = await move_after_late_operation(cluster, small_system, monkeypatch)
     await cluster.wait_for_later_state()
     await wait_until(has_frame)

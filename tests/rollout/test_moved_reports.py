@@ -1,6 +1,7 @@
 """The evidence against a crew report follows a gateway that moves."""
 
 import asyncio
+import signal
 
 import numpy as np
 import pytest
@@ -9,12 +10,27 @@ from gridtwin.cli import model_changes
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol.batch import create_batches
+from gridtwin.rollout.apply import ModelRollout
 from gridtwin.rollout.overrides import OverrideGuard
 from tests.polling import TIMEOUT_S
 from tests.rollout.support import save_model
-from tests.rollout.test_forwarding_after_crash import crash_old_shard_at_activation
 from tests.rollout.test_moved_gateways import cluster, create_tied_model, list_sensor_rows  # noqa: F401
 from tests.telemetry.support import CLOSED, OPEN
+
+
+def kill_old_shard_before_activation(cluster, monkeypatch):  # noqa: F811
+    """Return the names of its nodes."""
+    names = [node.name for node in cluster.supervisor.config.get_nodes("log") if node.shard == 0]
+    request_activation = ModelRollout._request_activation
+
+    async def stop_old_shard(*arguments):
+        if names:
+            cluster.supervisor.processes.stop(names, signal.SIGKILL)
+            names.clear()
+        return await request_activation(*arguments)
+
+    monkeypatch.setattr(ModelRollout, "_request_activation", stop_old_shard)
+    return list(names)
 
 
 async def move_after_late_operation(cluster, small_system, monkeypatch):  # noqa: F811
@@ -49,9 +65,10 @@ async def move_after_late_operation(cluster, small_system, monkeypatch):  # noqa
 @pytest.mark.parametrize("cluster", [2], indirect=True)
 @pytest.mark.parametrize("has_crash", [False, True])
 async def test_a_late_operation_just_before_a_move_overrules_the_report(cluster, small_system, monkeypatch, has_crash):  # noqa: F811
-    if has_crash:
-        crash_old_shard_at_activation(cluster, monkeypatch)
+    killed_names = kill_old_shard_before_activation(cluster, monkeypatch) if has_crash else []
     await move_after_late_operation(cluster, small_system, monkeypatch)
+    if has_crash:
+        cluster.supervisor.processes.start(killed_names)
     async with asyncio.timeout(TIMEOUT_S):
         while not (await cluster.client.list_overrides())[0].overruled_at:
             await asyncio.sleep(0.2)
