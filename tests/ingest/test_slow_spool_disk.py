@@ -1,13 +1,17 @@
 """A slow spool disk delays only the batches that are on it."""
 
 import asyncio
+import json
 import os
 import threading
 
 import pytest
 
+from gridtwin.model.times import get_monotonic_time_us, get_system_time_us
 from tests.ingest.harness import TIMEOUT_S, wait_until
-from tests.ingest.test_clock_verdicts import read_qualities
+from tests.ingest.test_clock_verdicts import gateway_machine, pause_machine, read_qualities
+
+__all__ = ["gateway_machine"]
 
 
 def delay_spool_syncs(shard, monkeypatch):
@@ -57,3 +61,33 @@ async def test_a_new_sensor_table_and_new_addresses_are_synced_outside_the_event
         assert (shard.spool_directory / "addresses.json").exists()
     assert syncing_threads
     assert threading.main_thread() not in syncing_threads
+
+
+async def test_no_claim_is_sent_before_the_evidence_of_a_pause_is_synced(shard, gateway_machine):
+    path, contents = shard.spool_directory / "clock.json", []
+    async with shard.create_client(spool_directory=shard.spool_directory) as client:
+        await wait_until(shard.list_intervals)
+        client.disconnect()
+        pause_machine(gateway_machine, 2)
+        client._clock.read_time_us = gateway_machine
+        client.report("v", 1.0)
+        client.flush()
+        await client._delivery.spool_remaining()
+        client._on_connected = lambda: contents.append(json.loads(path.read_bytes()))
+        client.start()
+        await wait_until(lambda: contents)
+    assert any(entry["period"]["stored_until_us"] for entry in contents[0]["entries"].values())
+
+
+async def test_repeated_undecided_samples_do_not_hold_back_a_spooled_batch(shard):
+    async with shard.create_client(spool_directory=shard.spool_directory) as client:
+        client.disconnect()
+        client.report("v", 1.0, client._clock.time_us - 60_000_000)
+        client.flush()
+        delivery = client._delivery
+        item = delivery.replay.queue[-1]
+        await delivery.spool_remaining()
+        for expected in (True, False):
+            delivery.live.record_cluster_time(get_system_time_us(), get_monotonic_time_us() - 3_000_000, None)
+            assert delivery.has_unsaved_verdict(item) == expected
+            await delivery.metadata_writer.wait_until_written()

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from gridtwin.model.sensors import Quality
-from gridtwin.model.times import get_system_time_us
+from gridtwin.model.times import get_monotonic_time_us, get_system_time_us
 from gridtwin.protocol.batch import create_batches
 from tests.ingest.harness import TIMEOUT_S, AdjustableClock, start_shard, wait_until
 from tests.ingest.test_clock_evidence import replay_spool
@@ -91,4 +91,16 @@ async def test_a_short_pause_of_the_machine_on_an_open_connection_is_flagged(tmp
         pause_machine(gateway_machine, 2)
         client.report("v", 1.0)
         await client.drain(TIMEOUT_S)
+        assert read_qualities(shard) == {1: Quality.CLOCK_UNSYNCHRONIZED}
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="J33: after a restart, an undecided sample is final")
+async def test_a_pause_after_an_undecided_sample_is_judged_after_a_restart(tmp_path, gateway_machine):
+    async with start_shard(tmp_path) as shard:
+        async with shard.create_client(clock=gateway_machine, spool_directory=shard.spool_directory) as client:
+            client.disconnect()
+            client._clock.record_cluster_time(get_system_time_us(), get_monotonic_time_us() - 1_500_000)
+            pause_machine(gateway_machine, 2)
+            client.report("v", 1.0)
+        await replay_spool(shard, gateway_machine)
         assert read_qualities(shard) == {1: Quality.CLOCK_UNSYNCHRONIZED}

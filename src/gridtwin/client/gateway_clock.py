@@ -158,17 +158,22 @@ class GatewayClock:
         self.next_sample_s = self._sampled_s + interval_s
         return is_decided
 
-    def list_undecided_periods(self, has_stored_claim: bool) -> list[ClockPeriod]:
-        """Return the periods that `record_cluster_time` can change, and optionally those of `record_stored_claim`."""
-        return [*self._open_periods, *(self._wrong_periods if has_stored_claim else ())]
+    def list_open_periods(self) -> list[ClockPeriod]:
+        """Return the periods that `record_cluster_time` can change."""
+        return list(self._open_periods)
 
-    def record_stored_claim(self, stored_until_us: int) -> None:
-        """A batch whose claim ends later has not reached the log, so its flag would change no stored reading."""
+    def record_stored_claim(self, stored_until_us: int) -> bool:
+        """A batch whose claim ends later has not reached the log, so its flag would change no stored reading.
+
+        Returns whether a period has changed, which requires that the clock turned wrong in it.
+        """
+        has_changed = False
         while self._wrong_periods:
             period = self._wrong_periods.pop()
             # A claim from after the period says nothing about its batches.
             if period.end is not None and stored_until_us <= period.end.monotonic_us + period.offset_us:
-                period.stored_until_us = stored_until_us
+                period.stored_until_us, has_changed = stored_until_us, True
+        return has_changed
 
     def create_stamp(self) -> ClockStamp:
         """Return the stamp for the time of the last `advance_time`."""

@@ -118,11 +118,15 @@ class _Channel:
 
     def record_cluster_time(self, time_us: int, requested_at_us: int, stored_until_us: int | None) -> bool:
         clock = self.delivery.callbacks.clock
-        periods = clock.list_undecided_periods(stored_until_us is not None)
+        previous_ends = {period: period.end for period in clock.list_open_periods()}
         is_decided = clock.record_cluster_time(time_us, requested_at_us)
-        if stored_until_us is not None:
-            clock.record_stored_claim(stored_until_us)
-        self.delivery.save_samples(periods)
+        if stored_until_us is not None and clock.record_stored_claim(stored_until_us):
+            self.delivery.write_samples()  # After the next claim, no later process can learn `stored_until_us`.
+        # A further undecided sample changes no verdict, and on a slow link one would always be pending.
+        open_periods = set(clock.list_open_periods())
+        self.delivery.save_samples(
+            [period for period, end in previous_ends.items() if end is None or period not in open_periods]
+        )
         return is_decided
 
     def read_gateway_time_us(self) -> int:
@@ -463,11 +467,12 @@ class Delivery:
 
     def save_samples(self, changed_periods: list[ClockPeriod]) -> None:
         if self._spool is not None:
-            self.metadata_writer.schedule_write(self._write_samples, changed_periods)
+            self.metadata_writer.schedule_write(self.write_samples, changed_periods)
 
-    def _write_samples(self) -> None:
-        assert self._spool is not None
-        self._spool.save_samples(self.callbacks.clock.last_sample)
+    def write_samples(self) -> None:
+        """It blocks until they are synced."""
+        if self._spool is not None:
+            self._spool.save_samples(self.callbacks.clock.last_sample)
 
     def has_unsaved_verdict(self, item: _Item) -> bool:
         """Return whether `item` must wait, because after a crash the next process could judge it differently."""
