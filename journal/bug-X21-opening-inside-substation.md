@@ -15,7 +15,7 @@ caused [X31](bug-X31-failed-input-card.md).
 - The region is solved without the suspects' zeros, and the live bus balances without the branch, in P and Q (`explanations/balances.py`).
   Readings that the alignment has advanced by that very opening are omitted. This needs no history.
 - Where the bus's load is unmetered, its other branches have together stepped by the interrupted flow (`network/supply_steps.py`). That
-  verdict lasts until the breaker closes. It uses an existing field of the checkpoint, whose format is unchanged.
+  verdict lasts until the breaker closes or [the supply returns](bug-X42-confirmed-opening-never-retested.md). It uses an existing field of the checkpoint, whose format is unchanged.
 
 **Test.** `tests/estimation/test_dead_buses.py`. The cluster case holds, with both alarms. Of 80 random openings inside substations
 (seeds from 410000), 45 rejected correct sensors before and 4 after; none had a false value.

@@ -63,7 +63,7 @@ PARALLEL_LINES = [(1, 2), (2, 3), (2, 3), (2, 4)]
 LOOP = [(1, 2), (2, 3), (3, 4), (2, 4)]
 
 
-def create_loop_timeline(end_buses, area_count, omitted=()):
+def create_loop_timeline(end_buses, area_count, omitted=(), scan_period_s=""):
     """Bus 2 has a load, and supplies that of bus 3 over two paths."""
     rows = []
     for bus in (1, 2, 3, 4):
@@ -75,6 +75,7 @@ def create_loop_timeline(end_buses, area_count, omitted=()):
             for kind in ("p_flow_mw", "q_flow_mvar"):
                 rows.append(f"{kind[0]}{branch}{side},g{bus},{kind},{branch},{side},0.4,periodic,,")
     rows = [row for row in rows if row.partition(",")[0] not in omitted]
+    rows = [row.replace("periodic,", f"periodic,{scan_period_s}") for row in rows]
     lines, loads = [(*buses, 0.004, 0.1, 0, 0) for buses in end_buses], {1: (0, 0), 2: (30, 8), 3: (32, 0), 4: (0, 0)}
     timeline = Timeline(import_tables(loads, GENERATORS[:1], lines, rows, area_count))
     timeline.advance(4)
@@ -106,6 +107,20 @@ def test_a_load_that_stops_later_ends_no_doubt_about_a_tripped_parallel_line(del
     timeline.change_load(3, -32)
     timeline.advance(4)
     assert timeline.list_lasting_errors() == []
+
+
+@pytest.mark.parametrize("late_bus_id", [1, 2])
+def test_staggered_scans_of_a_stopped_load_end_no_doubt_about_a_tripped_parallel_line(late_bus_id):
+    timeline = create_loop_timeline(PARALLEL_LINES, 1, scan_period_s=2)
+    timeline.advance(0.3)
+    timeline.scan_gateway(late_bus_id)
+    timeline.advance(1)
+    timeline.freeze_sensors("cb2from", "cb2to")
+    timeline.switch_branch(2, False)
+    timeline.advance(8)
+    timeline.change_load(3, -32)
+    state = timeline.advance(6)
+    assert not timeline.list_errors(timeline.time_s, state)
 
 
 def test_readings_that_a_guessed_opening_has_advanced_refute_no_status():

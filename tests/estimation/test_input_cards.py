@@ -7,8 +7,8 @@ from tests.estimation.test_dead_buses import assert_opening_is_observed
 from tests.estimation.timeline import GENERATORS, Timeline, create_ring_system, import_tables, list_flow_sensors
 
 
-def fail_input_card(timeline, gateway_bus_id=8):
-    timeline.advance(4)
+def fail_input_card(timeline, gateway_bus_id=8, delay_s=4):
+    timeline.advance(delay_s)
     timeline.filters |= dict.fromkeys(["v9", "p9", "q9", *list_flow_sensors(10)], lambda _: 0.0)
     timeline.filters |= dict.fromkeys(["cb10from", "cb10to"], lambda _: Position.OPEN)
     timeline.scan_gateway(gateway_bus_id)
@@ -61,3 +61,69 @@ def test_flows_beyond_an_unmetered_coupler_tell_its_opening_from_a_failed_card(i
         timeline.scan_gateway(2)
         timeline.advance(16)
     assert not timeline.list_lasting_errors()
+
+
+def create_substation_timeline(omitted=("p8", "q8")):
+    timeline = Timeline(create_ring_system(substation=(8, 9), omitted=omitted))
+    timeline.has_zero_clamp = True
+    timeline.advance(4)
+    return timeline
+
+
+@pytest.mark.parametrize(("change_mw", "delay_s"), [(20, 3), (20, 0.1), (-20, 3)])
+def test_load_step_at_the_supplying_bus_confirms_no_false_opening(change_mw, delay_s):
+    timeline = create_substation_timeline()
+    timeline.change_load(8, change_mw)
+    fail_input_card(timeline, delay_s=delay_s)
+    state = timeline.advance(3)
+    assert not timeline.list_errors(timeline.time_s, state)
+
+
+def test_closing_confirms_no_later_false_opening():
+    timeline = create_substation_timeline()
+    timeline.switch_branch(10, False)
+    timeline.advance(6)
+    timeline.switch_branch(10, True)
+    fail_input_card(timeline, delay_s=3)
+    state = timeline.advance(3)
+    assert not timeline.list_errors(timeline.time_s, state)
+
+
+def test_trip_soon_after_a_closing_is_no_failed_input_card():
+    timeline = create_substation_timeline()
+    for is_closed, duration_s in ((False, 7), (True, 2), (False, 4)):
+        timeline.switch_branch(10, is_closed)
+        state = timeline.advance(duration_s)
+    assert_opening_is_observed(timeline, state, 10)
+
+
+@pytest.mark.parametrize("omitted", [(), ("p8", "q8")], ids=str)
+@pytest.mark.parametrize(("outage_s", "has_failover"), [(3, False), (15, True)])
+def test_input_card_that_fails_during_an_outage_hides_no_restoration(outage_s, has_failover, omitted):
+    timeline = create_substation_timeline(omitted)
+    timeline.switch_branch(10, False)
+    fail_input_card(timeline, delay_s=outage_s)
+    if has_failover:
+        timeline.move_areas()
+    timeline.advance(3)
+    timeline.switch_branch(10, True)
+    state = timeline.advance(3)
+    assert not timeline.list_errors(timeline.time_s, state)
+
+
+@pytest.mark.parametrize(("omitted", "change_mw"), [((), 20), (("p8", "q8"), 5), (("p8", "q8"), -12)], ids=str)
+def test_load_step_that_is_unlike_a_restoration_leaves_an_opening_observed(omitted, change_mw):
+    timeline = create_substation_timeline(omitted)
+    timeline.switch_branch(10, False)
+    timeline.advance(3)
+    timeline.change_load(8, change_mw)
+    assert_opening_is_observed(timeline, timeline.advance(4), 10)
+
+
+def test_input_card_that_fails_just_after_a_failover_deenergizes_no_bus():
+    timeline = Timeline(create_ring_system(substation=(3, 7, 8, 9), omitted=("p8", "q8", "p10to", "q10to")))
+    timeline.advance(4)
+    timeline.move_areas()
+    fail_input_card(timeline, 3, delay_s=0.2)
+    state = timeline.advance(4)
+    assert not timeline.list_errors(timeline.time_s, state)

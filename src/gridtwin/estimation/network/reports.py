@@ -89,6 +89,18 @@ def _may_be_open(tables: Tables, index: int) -> bool:
 
 
 @compile_helper
+def _is_opening_unrefuted(tables: Tables, index: int) -> bool:
+    """Return whether flows have shown the doubted end `index` open, and its branch's own P readings still permit that.
+
+    Once a parallel path is idle too, a search can fit the branch as closed, although no breaker has operated.
+    """
+    if not (tables.ends[index].is_doubted and tables.ends[index].is_inferred_open):
+        return False
+    is_measured = min(get_measured_flow(tables, index)[2], get_measured_flow(tables, index ^ 1)[2]) < math.inf
+    return is_measured and _may_be_open(tables, index)
+
+
+@compile_helper
 def has_dropped(tables: Tables, index: int, since_us: int) -> bool:
     """Return whether the P reading of end `index` has stepped to zero after `since_us`."""
     fact = tables.facts[2 * (tables.flow_start + index)]
@@ -183,7 +195,10 @@ def _trace_drop(tables: Tables, index: int, bus_index: int, as_of_us: int) -> in
                 )
                 is_growing |= is_idle and not is_reached[far_end.bus]
                 is_reached[far_end.bus] |= is_idle
-    return flags
+    # With a second path, a live bus without an injection does not refute an opening that flows have shown.
+    has_second_path = is_reached[other_bus] or flags & _REACHES_OTHER_BUS != 0
+    is_inferred_open = ends[index].is_inferred_open or ends[index ^ 1].is_inferred_open
+    return flags & ~TIE_REACHES_NO_FLOW if is_inferred_open and has_second_path else flags
 
 
 @compile_helper
@@ -283,7 +298,9 @@ def void_doubted_reports(tables: Tables, breakers: RecordArray, as_of_us: int, i
         elif end.report == OPEN and end.opened_at_us == 0:
             end.opened_at_us = as_of_us - (end.change_age_us if end.change_age_us < NO_AGE_US or is_first else 0)
     for index in range(len(ends)):
-        end, accepted = ends[index], tables.branches[index // 2].accepted
+        end, accepted = ends[index], widen_integer(tables.branches[index // 2].accepted)
+        if accepted == BOTH_CLOSED and _is_opening_unrefuted(tables, index):
+            accepted = ALL_HYPOTHESES
         end.is_inferred_open |= accepted < BOTH_CLOSED and OPEN not in (end.report, ends[index ^ 1].report)
         # A far end whose last report, if any, is not CLOSED explains the opening without a stuck status here.
         is_explained = end.report == CLOSED and not _was_last_reported_closed(ends[index ^ 1])

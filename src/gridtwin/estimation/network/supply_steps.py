@@ -3,17 +3,27 @@
 A failed input card reads zeros and open breakers too, but the flows that other inputs measure do not step with it.
 """
 
+import math
+
 from gridtwin.arrays import RecordArray
 from gridtwin.estimation.compilation import compile_entry, compile_helper, widen_integer
 from gridtwin.estimation.network.layout import OPEN, Tables
-from gridtwin.estimation.parameters import EVENT_SPREAD_US, MAX_CONFIRMATION_DELAY_US, MIN_DROP_SIGMAS, STEP_MEMORY_US
+from gridtwin.estimation.parameters import (
+    EVENT_SPREAD_US,
+    MAX_CONFIRMATION_DELAY_US,
+    MIN_DROP_SIGMAS,
+    RIVAL_SIGMAS,
+    STEP_MEMORY_US,
+)
 from gridtwin.model.frame import QuantityFlag
 from gridtwin.model.sensors import MAX_READING_AGE_US
 
 CONTRADICTED, UNTESTED, CONFIRMED = -1, 0, 1
 STEP_TOLERANCE = 0.25
 """Of the interrupted flow. It allows for losses, and for changes that are too small to count as steps."""
-_ZERO, _ON_CHANGE = int(QuantityFlag.ZERO), int(QuantityFlag.ON_CHANGE)
+MIN_RETURNED_SHARE = 0.5
+"""Of the interrupted flow. A larger rise of the supply is nearer to a reclosed branch than to an open one."""
+_ZERO, _ON_CHANGE, _SCANNED = int(QuantityFlag.ZERO), int(QuantityFlag.ON_CHANGE), int(QuantityFlag.SCANNED)
 
 
 @compile_helper
@@ -34,11 +44,41 @@ def _sum_steps(tables: Tables, row_index: int, since_us: int, until_us: int) -> 
 
 
 @compile_helper
-def _get_interrupted_flow(tables: Tables, index: int, since_us: int) -> float:
-    """Return the magnitude of the active flow that end `index` has lost after `since_us`; 0 if it is unknown."""
-    row_index = 2 * (tables.flow_start + index)
-    fact, is_inferred = tables.facts[row_index], tables.history[row_index].gateway < 0
-    return float(fact.step_size * ((fact.time_us if is_inferred else fact.step_time_us) > since_us))
+def _has_stepped_to_zero(tables: Tables, row_index: int) -> bool:
+    fact = tables.facts[row_index]
+    return bool(fact.step_time_us > 0 and fact.value**2 < RIVAL_SIGMAS**2 * fact.variance)
+
+
+@compile_helper
+def _get_opening_window(tables: Tables, index: int) -> tuple[int, int]:
+    """Return the earliest and the latest time at which end `index` can have opened.
+
+    A scanned status reports late, but the opening follows the last nonzero reading of each flow or voltage it ended.
+    """
+    end, flow_row = tables.ends[index], 2 * (tables.flow_start + (index & ~1))
+    since_us, until_us = end.opened_at_us - MAX_READING_AGE_US, end.opened_at_us + EVENT_SPREAD_US
+    for row_index in (flow_row, flow_row + 2, 2 * widen_integer(end.bus) + 1, 2 * widen_integer(end.far_bus) + 1):
+        spread_us = EVENT_SPREAD_US * (tables.facts[row_index].flags & _SCANNED == 0)
+        for step_index in range(len(tables.steps) * _has_stepped_to_zero(tables, row_index)):
+            step = tables.steps[step_index]
+            if step.row == row_index and step.start_us <= until_us:
+                since_us = max(since_us, step.start_us - spread_us)
+    return min(since_us, end.opened_at_us - EVENT_SPREAD_US), until_us
+
+
+@compile_helper
+def _get_interrupted_flow(tables: Tables, index: int, since_us: int, until_us: int) -> float:
+    """Return the active flow out of its bus that end `index` has lost between the two times; 0 if it is unknown."""
+    flow = 0.0
+    for end_index in (index, index ^ 1):
+        row_index = 2 * (tables.flow_start + end_index)
+        fact, lost = tables.facts[row_index], 0.0
+        if tables.history[row_index].gateway < 0:  # An inferred flow's fact has no sign, so it counts as a supply.
+            lost = fact.step_size * (fact.time_us > since_us)
+        elif _has_stepped_to_zero(tables, row_index):
+            lost = _sum_steps(tables, row_index, since_us, until_us) * (-1 if end_index == index else 1)
+        flow = lost if abs(lost) > abs(flow) else flow
+    return flow
 
 
 @compile_helper
@@ -59,53 +99,114 @@ def _bound_interrupted_flow(tables: Tables, index: int, since_us: int, until_us:
 
 
 @compile_helper
-def _test_supply_steps(tables: Tables, bus_index: int, opened_at_us: int) -> int:
-    """Return a verdict: the closed branches at `bus_index` must together step by the flow of the opened ones.
+def _get_metered_row(tables: Tables, index: int) -> tuple[int, int]:
+    """Return the P row of end `index`, or without a sensor that of its far end, and the sign of the outflow in it."""
+    is_near = tables.history[2 * (tables.flow_start + index)].gateway >= 0
+    return 2 * (tables.flow_start + (index if is_near else index ^ 1)), 1 if is_near else -1
 
-    Each needs a nonzero reading from after `opened_at_us`, so that a change of a flow through the bus cancels out.
-    """
-    bus, interrupted, change = tables.buses[bus_index], 0.0, 0.0
-    variance, is_live, is_lower_bound, has_history = 0.0, False, False, True
-    since_us = opened_at_us - MAX_READING_AGE_US  # A scanned status reports an opening this much later at most.
-    until_us = opened_at_us + EVENT_SPREAD_US
+
+@compile_helper
+def _sum_interrupted_flows(tables: Tables, bus_index: int, since_us: int, until_us: int) -> tuple[float, bool]:
+    """Return the outflow that the open branches at `bus_index` have lost, and whether that is a lower bound."""
+    bus, interrupted, is_lower_bound = tables.buses[bus_index], 0.0, False
     for position in range(bus.incident_start, bus.incident_stop):
         index = widen_integer(tables.incident_ends[position])
         if OPEN in (tables.ends[index].report, tables.ends[index ^ 1].report):
-            flow = max(
-                _get_interrupted_flow(tables, index, since_us), _get_interrupted_flow(tables, index ^ 1, since_us)
-            )
+            flow = _get_interrupted_flow(tables, index, since_us, until_us)
             bound = _bound_interrupted_flow(tables, index, since_us, until_us) if flow == 0 else 0.0
             interrupted, is_lower_bound = interrupted + flow + bound, is_lower_bound or bound > 0
+    return interrupted, is_lower_bound
+
+
+@compile_helper
+def _sum_supply_steps(tables: Tables, bus_index: int, since_us: int, until_us: int) -> tuple[float, float, bool]:
+    """Return the closed branches' step of outflow at `bus_index`, its variance, and whether any step would show.
+
+    The step is NaN until each has a nonzero reading from after `until_us`, so that a flow through the bus cancels out.
+    """
+    bus, change, variance, is_live, has_history = tables.buses[bus_index], 0.0, 0.0, False, True
+    for position in range(bus.incident_start, bus.incident_stop):
+        index = widen_integer(tables.incident_ends[position])
+        if OPEN in (tables.ends[index].report, tables.ends[index ^ 1].report):
             continue
-        is_near = tables.history[2 * (tables.flow_start + index)].gateway >= 0
-        row_index = 2 * (tables.flow_start + (index if is_near else index ^ 1))
+        row_index, sign = _get_metered_row(tables, index)
         fact, gateway = tables.facts[row_index], tables.history[row_index].gateway
         if gateway < 0 or not fact.is_present or fact.is_transformed:
-            return UNTESTED
+            return math.nan, 0.0, False
         is_suspect = fact.flags & _ZERO != 0 and fact.step_time_us > since_us
         time_us = tables.reported_times_us[gateway] if fact.flags & _ON_CHANGE else fact.time_us - fact.span_us
         if is_suspect or time_us <= until_us:
-            return UNTESTED
-        change += _sum_steps(tables, row_index, since_us, until_us) * (1 if is_near else -1)
+            return math.nan, 0.0, False
+        change += sign * _sum_steps(tables, row_index, since_us, until_us)
         variance, is_live = variance + fact.variance, is_live or fact.value**2 > MIN_DROP_SIGMAS**2 * fact.variance
-        has_history &= 0 < tables.first_times_us[row_index] < opened_at_us - MAX_CONFIRMATION_DELAY_US
-    if abs(abs(change) - interrupted) < STEP_TOLERANCE * interrupted or (is_lower_bound and change > interrupted):
+        # An unscanned meter at the bus itself reports its step together with the opening.
+        delay_us = 0 if sign > 0 and fact.flags & _SCANNED == 0 else MAX_CONFIRMATION_DELAY_US
+        has_history &= 0 < tables.first_times_us[row_index] < until_us - EVENT_SPREAD_US - delay_us
+    # A generator at the bus may have taken up a change.
+    return change, variance, is_live and has_history and not bus.is_source
+
+
+@compile_helper
+def _test_supply_steps(tables: Tables, bus_index: int, since_us: int, until_us: int) -> int:
+    """Return a verdict: the closed branches at `bus_index` must together step by the flow of the opened ones."""
+    change, variance, is_observable = _sum_supply_steps(tables, bus_index, since_us, until_us)
+    interrupted, is_lower_bound = _sum_interrupted_flows(tables, bus_index, since_us, until_us)
+    if abs(change - interrupted) < STEP_TOLERANCE * abs(interrupted) or (is_lower_bound and change > interrupted > 0):
         return CONFIRMED
-    is_constant = abs(change) < STEP_TOLERANCE * interrupted and interrupted**2 > MIN_DROP_SIGMAS**2 * variance
-    # A generator at the bus may have taken up the change.
-    return CONTRADICTED if is_constant and is_live and has_history and not bus.is_source else UNTESTED
+    if interrupted == 0 and change < 0:  # One scan covers a closing too, so compare with the opening before that.
+        since_us = until_us - EVENT_SPREAD_US - MAX_READING_AGE_US
+        change = _sum_supply_steps(tables, bus_index, since_us, until_us)[0]
+        interrupted = _sum_interrupted_flows(tables, bus_index, since_us, until_us)[0]
+    is_constant = abs(change) < STEP_TOLERANCE * abs(interrupted) and interrupted**2 > MIN_DROP_SIGMAS**2 * variance
+    return CONTRADICTED if is_constant and is_observable else UNTESTED
+
+
+@compile_helper
+def _has_supply_returned(tables: Tables, index: int, bus_end_index: int, as_of_us: int) -> bool:
+    """Return whether the bus of `bus_end_index` has recently drawn power as if the open end `index` had reclosed."""
+    end, bus_index = tables.ends[index], widen_integer(tables.ends[bus_end_index].bus)
+    for position in range(tables.buses[bus_index].incident_start, tables.buses[bus_index].incident_stop):
+        row_index = _get_metered_row(tables, widen_integer(tables.incident_ends[position]))[0]
+        if tables.facts[row_index].step_time_us <= as_of_us - STEP_MEMORY_US:
+            continue
+        since_us, until_us = _get_opening_window(tables, index)
+        flow = _get_interrupted_flow(tables, bus_end_index, since_us, until_us) or float(end.switched_flow)
+        for step in tables.steps:
+            if step.row != row_index or step.start_us <= until_us or step.end_us <= as_of_us - STEP_MEMORY_US:
+                continue
+            # Another branch's scan may have merged this step with that of the opening.
+            is_merged = step.start_us < until_us + STEP_MEMORY_US and tables.facts[row_index].flags & _SCANNED != 0
+            start_us, end_us = since_us if is_merged else step.start_us - EVENT_SPREAD_US, step.end_us + EVENT_SPREAD_US
+            change, variance, _ = _sum_supply_steps(tables, bus_index, start_us, end_us)
+            returned = _sum_interrupted_flows(tables, bus_index, start_us, end_us)[0] - change
+            limit = max(MIN_RETURNED_SHARE * abs(flow), RIVAL_SIGMAS * math.sqrt(2 * variance))
+            if (-returned if flow < 0 else returned) > limit:
+                return True
+    return False
 
 
 @compile_entry
 def update_opening_verdicts(tables: Tables, as_of_us: int) -> bool:
-    """Test the recent openings, and return whether a verdict has changed. One lasts until its breaker closes."""
+    """Test the recent openings, and return whether a verdict has changed.
+
+    A verdict lasts until its breaker closes. A confirmation also ends if the supply returns, because inputs that fail
+    during the outage report no closing.
+    """
     has_changed = False
-    for end in tables.ends:
-        if end.breaker < 0 or end.report != OPEN or as_of_us - end.opened_at_us > STEP_MEMORY_US:
+    for index in range(len(tables.ends)):
+        end = tables.ends[index]
+        if end.breaker < 0 or end.report != OPEN:
             continue
+        verdict = previous = get_opening_verdict(end)
+        is_recent = as_of_us - end.opened_at_us <= STEP_MEMORY_US
         for bus_index in (widen_integer(end.bus), widen_integer(end.far_bus)):
-            if bus_index < tables.own_count and get_opening_verdict(end) != CONFIRMED:
-                verdict = _test_supply_steps(tables, bus_index, end.opened_at_us)
-                if verdict not in (UNTESTED, get_opening_verdict(end)):
-                    end.confirmed_at_us, has_changed = verdict * end.opened_at_us, True
+            if is_recent and bus_index < tables.own_count and verdict != CONFIRMED:
+                since_us, until_us = _get_opening_window(tables, index)
+                verdict = _test_supply_steps(tables, bus_index, since_us, until_us) or verdict
+        for bus_end_index in (index, index ^ 1):
+            is_testable = verdict == CONFIRMED and tables.ends[bus_end_index].is_own
+            if is_testable and _has_supply_returned(tables, index, bus_end_index, as_of_us):
+                verdict = UNTESTED
+        if verdict != previous:
+            end.confirmed_at_us, has_changed = verdict * end.opened_at_us, True
     return has_changed
