@@ -9,7 +9,6 @@ from gridtwin.model.sensors import SensorKind
 from gridtwin.model.times import get_system_time_us
 from tests.estimation.support import create_case
 from tests.history.support import send_readings, wait_for_complete_version
-from tests.rollout.support import wait_until
 from tests.rollout.test_moved_gateways import cluster  # noqa: F401
 from tests.rollout.test_moved_reports import kill_old_shard_before_activation, move_after_late_operation
 from tests.telemetry.support import CLOSED, OPEN
@@ -43,16 +42,13 @@ async def test_a_dispute_from_before_an_upgrade_holds(shard):  # noqa: F811
 @pytest.mark.parametrize("cluster", [2], indirect=True)
 @pytest.mark.xfail(raises=AssertionError, reason="Q35: a moved report applies while its old shard is down")
 async def test_a_move_without_the_old_shard_does_not_revive_a_report(cluster, small_system, monkeypatch):  # noqa: F811
-    async def fetch_position():
-        return next(item for item in (await cluster.client.get_state())["breakers"] if item["id"] == breaker_id)[
-            "position"
-        ]
-
-    async def has_frame():
-        return (await fetch_position())["reason"] != "no_frame"
-
+    update = first_update = await cluster.client.get_update()
     kill_old_shard_before_activation(cluster, monkeypatch)
     breaker_id = await move_after_late_operation(cluster, small_system, monkeypatch)
+    await asyncio.to_thread(cluster.supervisor.wait_until_ready)
     await cluster.wait_for_later_state()
-    await wait_until(has_frame)
-    assert (await fetch_position())["value"] != "open"
+    while update.model_hash == first_update.model_hash:
+        update = await cluster.client.get_update(version=update.version + 1)
+    for version in range(update.version, (await cluster.client.get_status()).version + 1):
+        state = await cluster.client.request_json("GET", "/v1/state", {"version": version})
+        assert next(item for item in state["breakers"] if item["id"] == breaker_id)["position"]["value"] != "open"

@@ -19,18 +19,18 @@ from tests.telemetry.support import CLOSED, OPEN
 
 
 def kill_old_shard_before_activation(cluster, monkeypatch):  # noqa: F811
-    """Return the names of its nodes."""
+    """The nodes start again at once, because `model apply` may need a record that their shard stores."""
     names = [node.name for node in cluster.supervisor.config.get_nodes("log") if node.shard == 0]
     request_activation = ModelRollout._request_activation
 
     async def stop_old_shard(*arguments):
         if names:
             cluster.supervisor.processes.stop(names, signal.SIGKILL)
+            cluster.supervisor.processes.start(names)
             names.clear()
         return await request_activation(*arguments)
 
     monkeypatch.setattr(ModelRollout, "_request_activation", stop_old_shard)
-    return list(names)
 
 
 async def move_after_late_operation(cluster, small_system, monkeypatch):  # noqa: F811
@@ -65,10 +65,9 @@ async def move_after_late_operation(cluster, small_system, monkeypatch):  # noqa
 @pytest.mark.parametrize("cluster", [2], indirect=True)
 @pytest.mark.parametrize("has_crash", [False, True])
 async def test_a_late_operation_just_before_a_move_overrules_the_report(cluster, small_system, monkeypatch, has_crash):  # noqa: F811
-    killed_names = kill_old_shard_before_activation(cluster, monkeypatch) if has_crash else []
-    await move_after_late_operation(cluster, small_system, monkeypatch)
     if has_crash:
-        cluster.supervisor.processes.start(killed_names)
+        kill_old_shard_before_activation(cluster, monkeypatch)
+    await move_after_late_operation(cluster, small_system, monkeypatch)
     async with asyncio.timeout(TIMEOUT_S):
         while not (await cluster.client.list_overrides())[0].overruled_at:
             await asyncio.sleep(0.2)
