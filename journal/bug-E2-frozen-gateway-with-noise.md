@@ -63,3 +63,5 @@ or a false opening (420006). A later change can also clear a gateway that was fo
 and keeping a gateway distrusted for 13 s once it was blamed for 2.35 s, mended all six. But of 50 other instances with this fault, from seed
 420100, 9 had a wrong answer for 10, the false value of 420112 lasted 2.3 s for 1.1 s, and the coverage of 420140 fell from 0.953 to 0.905. The mean
 coverage fell from 0.9571 to 0.9562, and with correct telemetry from 0.9864 to 0.9856 (32 instances).
+On 150 more, from seed 430000, both forms had 11 with a false value and 7 with a wrong breaker. The exempt instances fell from 24 to 17, and the coverage
+from 0.963 to 0.961.

@@ -11,3 +11,8 @@ model changes (S13, S19).
 
 **Test.** tests/known_bugs/test_full_size.py, which runs only on request, because it needs an idle machine with 32 cores. Its cases have not
 been run as tests, and S33 has none.
+
+**Memory on a small grid.** A 50-minute run on 600 buses had 20,000 readings a second, retention of 10 minutes, 30 node faults, ten model changes and
+about 9,000 abandoned requests. Of another person's 1,105 reads, only one, to a node that was down, failed. The servers' memory by sixth was 5.53, 5.89, 5.99,
+5.98, 6.00 and 5.85 GiB. A history node grew by 60 MiB for 18 minutes, and then by 8 MiB. The busy what-if node grew by 0.6 MiB a minute to the end; its cache of
+versions is the suspected cause, unconfirmed. The checker reported one violation, of P13, because it asked for a version that retention had deleted.
