@@ -35,3 +35,6 @@ it helped only where a claim happened to start in between, and is removed.
 
 **Test.** tests/estimation/test_unclaimed_readings.py. `test_a_scanned_reading_loses_weight_once_its_gateway_has_expired` had readings of age 0 from a gateway
 that was silent for 6 s; they now have the gateway's age.
+
+**Reruns.** In one, that report was overruled 4 s after the flows arrived. In another it still applied after 8 s, when the script stopped looking. The pause
+between passes, of up to 20 s on a loaded node, may explain that; it was not verified.
