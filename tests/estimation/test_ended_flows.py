@@ -65,8 +65,8 @@ LOOP = [(1, 2), (2, 3), (3, 4), (2, 4)]
 
 def create_loop_timeline(end_buses, area_count, omitted=(), scan_period_s=""):
     """Bus 2 has a load, and supplies that of bus 3 over two paths."""
-    rows = []
-    for bus in (1, 2, 3, 4):
+    rows, bus_ids = [], sorted({bus for buses in end_buses for bus in buses})
+    for bus in bus_ids:
         rows.append(f"v{bus},g{bus},voltage_pu,{bus},,0.002,periodic,,")
         rows += [f"{kind}{bus},g{bus},{kind},{bus},,0.4,periodic,," for kind in ("p_injection_mw", "q_injection_mvar")]
     for branch, buses in enumerate(end_buses, 1):
@@ -77,7 +77,7 @@ def create_loop_timeline(end_buses, area_count, omitted=(), scan_period_s=""):
     rows = [row for row in rows if row.partition(",")[0] not in omitted]
     rows = [row.replace("periodic,", f"periodic,{scan_period_s}") for row in rows]
     lines, loads = [(*buses, 0.004, 0.1, 0, 0) for buses in end_buses], {1: (0, 0), 2: (30, 8), 3: (32, 0), 4: (0, 0)}
-    timeline = Timeline(import_tables(loads, GENERATORS[:1], lines, rows, area_count))
+    timeline = Timeline(import_tables({bus: loads[bus] for bus in bus_ids}, GENERATORS[:1], lines, rows, area_count))
     timeline.advance(4)
     return timeline
 
@@ -90,7 +90,8 @@ def assert_stopped_load_leaves_no_doubt(timeline):
 
 
 @pytest.mark.parametrize(
-    ("end_buses", "area_count"), [(PARALLEL_LINES, 1), (PARALLEL_LINES, 2), (PARALLEL_LINES, 4), (LOOP, 1), (LOOP, 2)]
+    ("end_buses", "area_count"),
+    [(PARALLEL_LINES[:3], 1), (PARALLEL_LINES, 1), (PARALLEL_LINES, 2), (PARALLEL_LINES, 4), (LOOP, 1), (LOOP, 2)],
 )
 def test_a_load_that_stops_behind_two_paths_rejects_no_status(end_buses, area_count):
     assert_stopped_load_leaves_no_doubt(create_loop_timeline(end_buses, area_count))

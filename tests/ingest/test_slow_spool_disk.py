@@ -4,6 +4,7 @@ import asyncio
 import json
 import os
 import threading
+import time
 
 import pytest
 
@@ -91,3 +92,17 @@ async def test_repeated_undecided_samples_do_not_hold_back_a_spooled_batch(shard
             delivery.live.record_cluster_time(get_system_time_us(), get_monotonic_time_us() - 3_000_000, None)
             assert delivery.has_unsaved_verdict(item) == expected
             await delivery.metadata_writer.wait_until_written()
+
+
+async def test_a_slow_spool_disk_opens_no_sequence_gap(shard, monkeypatch):
+    gaps = []
+    async with shard.create_client(spool_directory=shard.spool_directory, on_gap=lambda: gaps.append(True)) as client:
+        client.disconnect()
+        client.report("v", 1.0)
+        client.flush()
+        await client._delivery.spool_remaining()
+        with monkeypatch.context() as patch:
+            patch.setattr(os, "fsync", lambda _: time.sleep(1.2))
+            client.start()
+            await client.drain(TIMEOUT_S)
+        assert not gaps

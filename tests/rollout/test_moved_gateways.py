@@ -161,3 +161,30 @@ async def test_a_past_state_after_the_move_has_the_readings_and_conflicts_of_the
     await gateway.drain(TIMEOUT_S)
     await cluster.wait_for_later_state()
     assert {item["status"] for item in await list_voltage_readings()} == {"identity_conflict"}
+    state = await client.export_past_state(max(time_us, update.as_of_us) + 1, (await client.get_status()).version)
+    assert cluster.get_bus(json.loads(state))["voltage_pu"]["label"] != "observed"
+
+
+@pytest.mark.parametrize("cluster", [2], indirect=True)
+async def test_a_past_state_trusts_no_second_value_just_after_a_move(cluster):
+    client, gateway = cluster.client, cluster.field.clients[cluster.gateway_id]
+    cluster.field.values[cluster.gateway_id] = cluster.values
+    update = await client.get_update()
+    old_hash = (await client.get_version(update.version)).model_hash
+    await cluster.move_gateway(1)
+    while (await client.get_version(update.version)).model_hash == old_hash:
+        update = await client.get_update(version=update.version + 1)
+    await gateway.drain(TIMEOUT_S)
+    start_us = update.as_of_us - MAX_READING_AGE_US
+    readings = await client.read_readings(start_us, get_system_time_us(), gateway_id=cluster.gateway_id)
+    row = list_sensor_rows(cluster.small_system, 0, SensorKind.VOLTAGE_PU)[0]
+    sensor_id = cluster.small_system.sensors.id[row].decode()
+    times_us = np.sort(readings["event_time_us"][readings["sensor_index"] == row])
+    # The last reading before the activation always has the earlier key; the first one after it may have either.
+    for time_us in map(int, (times_us[times_us <= update.as_of_us][-1], *times_us[times_us > update.as_of_us][:1])):
+        gateway.report(sensor_id, cluster.values[sensor_id] + 0.001, time_us)
+        await gateway.drain(TIMEOUT_S)
+        await cluster.wait_for_later_state()
+        version = (await client.get_status()).version
+        state = json.loads(await client.export_past_state(max(time_us, update.as_of_us + 1), version))
+        assert cluster.get_bus(state)["voltage_pu"]["label"] != "observed"

@@ -14,6 +14,7 @@ from gridtwin.rollout.apply import ModelRollout
 from gridtwin.rollout.overrides import OverrideGuard
 from tests.polling import TIMEOUT_S
 from tests.rollout.support import save_model
+from tests.rollout.test_forwarding_after_crash import crash_old_shard_at_activation
 from tests.rollout.test_moved_gateways import cluster, create_tied_model, list_sensor_rows  # noqa: F401
 from tests.telemetry.support import CLOSED, OPEN
 
@@ -63,12 +64,17 @@ async def move_after_late_operation(cluster, small_system, monkeypatch):  # noqa
 
 
 @pytest.mark.parametrize("cluster", [2], indirect=True)
-@pytest.mark.parametrize("has_crash", [False, True])
-async def test_a_late_operation_just_before_a_move_overrules_the_report(cluster, small_system, monkeypatch, has_crash):  # noqa: F811
-    if has_crash:
-        kill_old_shard_before_activation(cluster, monkeypatch)
+@pytest.mark.parametrize("inject_crash", [None, crash_old_shard_at_activation, kill_old_shard_before_activation])
+async def test_a_late_operation_just_before_a_move_overrules_the_report(
+    cluster,  # noqa: F811
+    small_system,
+    monkeypatch,
+    inject_crash,
+):
+    if inject_crash:
+        inject_crash(cluster, monkeypatch)
     await move_after_late_operation(cluster, small_system, monkeypatch)
-    async with asyncio.timeout(TIMEOUT_S):
+    async with asyncio.timeout(TIMEOUT_S if inject_crash else 4):
         while not (await cluster.client.list_overrides())[0].overruled_at:
             await asyncio.sleep(0.2)
 

@@ -137,8 +137,8 @@ async def report_loaded_breaker_open(site):
     return breaker
 
 
-async def wait_until_overruled(site):
-    async with asyncio.timeout(TIMEOUT_S):
+async def wait_until_overruled(site, timeout_s=TIMEOUT_S):
+    async with asyncio.timeout(timeout_s):
         while not (await site.client.list_overrides())[-1].overruled_at:
             await asyncio.sleep(0.2)
 
@@ -217,7 +217,7 @@ async def test_late_flows_of_gateways_with_timely_heartbeats_overrule_a_report(s
     profiles = load_gateway_profiles(get_profile_path(site.supervisor.config_path, "gateways"))
     await asyncio.gather(*(send_heartbeats(*item) for item in profiles.items()))
     await send_analog_readings(site, time_us)
-    await wait_until_overruled(site)
+    await wait_until_overruled(site, timeout_s=10)
 
 
 async def test_flows_before_a_long_restart_overrule_an_earlier_report(site):
@@ -229,7 +229,7 @@ async def test_flows_before_a_long_restart_overrule_an_earlier_report(site):
     processes.stop([*log_names, "history-0"])
     processes.start([*log_names, "history-0", "sequencer-0"])
     await sending
-    await wait_until_overruled(site)
+    await wait_until_overruled(site, timeout_s=15)
 
 
 async def test_late_flows_of_gateways_with_a_newer_reading_overrule_a_report(site):
@@ -253,3 +253,15 @@ def test_a_status_change_overrules_a_report_unless_flows_without_claims_confirm_
     frame.breakers[names][row] = Evidence.CONFLICT, Position.OPEN, Position.OPEN, Position.CLOSED, 100_000
     contradictions = find_contradictions(system, 0, frame, estimate_frames(system, [frame], AS_OF_US))
     assert any(item.is_final for item in contradictions) == is_open
+
+
+async def test_a_failing_contact_does_not_overrule_a_report_that_flows_confirm(site):
+    system, sensors = site.system, np.arange(len(site.system.sensors))
+    case = create_case(system)
+    breaker = int(np.abs(case.branch_truth[system.breakers.branch_index, 0]).argmax())
+    sensor_id, values = system.sensors.id[system.breakers.sensor_index[breaker]].decode(), case.value.copy()
+    await site.client.report_breaker(sensor_id, "closed", reason="seen", duration_s=3600)
+    for position in (Position.CLOSED, Position.CLOSED, *[Position.OPEN] * 6):
+        values[(system.sensors.kind == SensorKind.BREAKER) & (system.sensor_target_index == breaker)] = position
+        await send_readings(site.supervisor, system, sensors, np.full(len(sensors), get_system_time_us()), values)
+    assert not (await site.client.list_overrides())[-1].overruled_at

@@ -22,7 +22,7 @@ def get_change(result, branch_id):
     return next(item for item in result.flow_changes if item.branch_id == branch_id)
 
 
-def estimate_coupled_units(directory, max_q_mvar):
+def estimate_coupled_units(directory, max_q_mvar, has_limits=True):
     """Return the network, its system and a state in which the second unit supplies 5 Mvar."""
     net = create_network(4, (0, 1), (1, 2))
     pandapower.create_ext_grid(net, 0, 1.0)
@@ -31,7 +31,7 @@ def estimate_coupled_units(directory, max_q_mvar):
     pandapower.create_gens(net, [2, 3], 40, 1.02, max_p_mw=100, min_q_mvar=-100, max_q_mvar=[100, max_q_mvar])
     total_mvar = solve_network(net).res_gen.q_mvar.sum()
     model = copy.deepcopy(net)
-    pandapower.set_user_pf_options(model, enforce_q_lims=True)
+    pandapower.set_user_pf_options(model, enforce_q_lims=has_limits)
     system, state = estimate_network(directory, model, solve_network(net))
     (coupler,) = np.flatnonzero(system.grid.branches.id == COUPLER_ID)
     for cells, values in (
@@ -53,8 +53,9 @@ def test_a_coupled_unit_leaves_its_limit_when_the_other_unit_is_relieved(tmp_pat
 
 
 @pytest.mark.parametrize("lost_index", [0, 1])
-def test_units_of_coupled_buses_start_from_their_published_reactive_power(tmp_path, lost_index):
-    net, system, state = estimate_coupled_units(tmp_path, 100)
+@pytest.mark.parametrize("has_limits", [False, True])
+def test_units_of_coupled_buses_start_from_their_published_reactive_power(tmp_path, lost_index, has_limits):
+    net, system, state = estimate_coupled_units(tmp_path, 100, has_limits)
     result = run_actions(system, state, [("lose_generator", lost_index + 1)])
     net.gen.loc[lost_index, "in_service"] = False
     assert get_change(result, COUPLER_ID).q_from_mvar == pytest.approx(solve_network(net).res_gen.q_mvar[1], abs=0.2)
