@@ -59,3 +59,20 @@ Still lax, and not tried:
 A second model-run review read these, without running them. The expected failures of `test_strict_checks.py` are no longer strict.
 `test_clock_correction.py` sets the clock further back, by the duration of the restart, with the same assertion. It did not confirm that
 passing tests keep the removed expected failures of E8, E12, H9 and J6. The other changes are as strict.
+
+## Changes from 072dbf8 to a43a911
+
+A third model-run review read these. No scenario, benchmark or checker changed. Passing tests keep the removed expected failures of E8,
+E12, H9 and J6. These cases were lost or laxer; each is restored, and passes:
+
+| Case | What was lost |
+|---|---|
+| Q14 (3f93b51, e7cde1e) | The check of the past state's label, and a reading that is sure to have the earlier key. The original test still fails, but was wrong: its second value had another sensor's event time, so nothing conflicted. It now has the sensor's own |
+| Q11, Q35, Q37 | The time limits of 15, 4 and 10 s, which had become 120 s |
+| Q35 | The crash just after the activation, which one before it had replaced |
+| Q36 | The cluster case with current flows |
+| J22 | The check that a slow spool disk opens no sequence gap |
+| X32 | The original grid of three buses |
+| Units of coupled buses (c07efb6) | The case without reactive limits |
+
+Rightly replaced, because the behaviour changed: `sensors_disagree` (Q32), and the age of an expired gateway's readings (Q37).
