@@ -24,6 +24,8 @@ A restarted log node [repeats the forwarding](bug-Q14-conflicts-across-a-move.md
 **Rejected.** Withholding every moving report until the old shard has forwarded: correct reports would lapse at each move.
 
 **Test.** `test_the_first_version_after_a_move_does_not_revive_the_report`, and the case with a crash beside it.
+It still failed in 3 of 10 runs under load: two peers can commit the evidence before the fetching replica has synced it, and only then does its table get it.
+The fetch now waits for that (tests/telemetry/test_evidence_fetch.py), and selects the reports after every wait. It then passed 36 of 36 runs.
 
 **Cost.** In one run, the first four versions after such a move were 0.09 to 0.14 s apart instead of 0.05 s. If the old shard does not answer, those versions lack the new area's frame.
 

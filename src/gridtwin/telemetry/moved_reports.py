@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from gridtwin.log.client import ShardClient
+from gridtwin.log.cuts import encode_cut
 from gridtwin.log.replica import Replica
 from gridtwin.model.catalog import PointCatalog
 from gridtwin.telemetry.messages import ReportEvidenceRequest
@@ -43,7 +44,7 @@ class EvidenceFetcher:
         ]
 
     async def fetch_evidence(self, reports: list[Override]) -> None:
-        """Return once this shard's log has it. Raise UnavailableError if an old shard does not answer."""
+        """Return once the log and the table have it. Raise UnavailableError if an old shard does not answer."""
         layout, request = self._table.layout, ReportEvidenceRequest(self._previous_hash)
         records: list[Override] = []
         for shard in {self._old_shards[int(layout.sensor_gateway[item.sensor_index])] for item in reports}:
@@ -59,5 +60,9 @@ class EvidenceFetcher:
         # Without the suppressions, a change in the statuses could count as an operation.
         for kind in ("suppression", "breaker_position"):
             added = [item for item in copies - self._appended if item.kind == kind]
-            await asyncio.gather(*(append_override(self._replica, item) for item in added))
+            for entry_id in await asyncio.gather(*(append_override(self._replica, item) for item in added)):
+                # Two peers can commit an entry before the local disk has synced it, and only then is it visible here.
+                await self._replica.wait_for_cut(
+                    encode_cut(None, {entry_id.stream_id: entry_id.index + 1}), FETCH_TIMEOUT_S
+                )
             self._appended.update(added)

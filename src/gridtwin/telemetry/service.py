@@ -267,11 +267,9 @@ class FrameService:
             self._extend_lag(notice)
             self._notify_peers(notice)
         fetcher = self._fetchers.get(self.models.values.get(request.model_hash, self.models.active))
-        if fetcher is not None and (reports := fetcher.select_reports(request.areas, request.as_of_us)):
-            return self._build_frames_with_evidence(request, fetcher, reports)
-        if all(self._replica.contains_cut(cut) for cut in request.previous_cuts):
+        if fetcher is None and all(self._replica.contains_cut(cut) for cut in request.previous_cuts):
             return self._build_frames(request)
-        return self._build_frames_after_cuts(request)
+        return self._build_frames_after_cuts(request, fetcher)
 
     def _extend_lag(self, notice: messages.LagNotice) -> None:
         self._lag_us[notice.areas] = np.maximum(self._lag_us[notice.areas], notice.lag_us)
@@ -284,19 +282,20 @@ class FrameService:
                 if member.name != self._context.node.name:
                     self._replica.get_peer_client(member.name, "log").notify(notice)
 
-    async def _build_frames_with_evidence(
-        self, request: messages.FramesRequest, fetcher: EvidenceFetcher, reports: list[Override]
+    async def _build_frames_after_cuts(
+        self, request: messages.FramesRequest, fetcher: EvidenceFetcher | None
     ) -> messages.FramesResponse:
-        await fetcher.fetch_evidence(reports)
-        return await self._build_frames_after_cuts(request)
-
-    async def _build_frames_after_cuts(self, request: messages.FramesRequest) -> messages.FramesResponse:
         try:
             for cut in request.previous_cuts:
                 await self._replica.wait_for_cut(cut, CUT_TIMEOUT_S)
         except UnavailableError:
             DECLINED_FRAME_REQUESTS.labels("behind_cut").inc()
             raise
+        fetched = set[Override]()
+        # The table can gain a report during any wait.
+        while fetcher and not fetched.issuperset(reports := fetcher.select_reports(request.areas, request.as_of_us)):
+            await fetcher.fetch_evidence(reports)
+            fetched.update(reports)
         return self._build_frames(request)
 
     def _build_frames(self, request: messages.FramesRequest) -> messages.FramesResponse:

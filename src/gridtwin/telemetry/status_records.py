@@ -8,7 +8,7 @@ import structlog
 from msgspec.structs import replace
 
 from gridtwin.errors import GridtwinError, UnavailableError
-from gridtwin.log.entries import StreamKind
+from gridtwin.log.entries import EntryId, StreamKind
 from gridtwin.log.replica import Replica
 from gridtwin.telemetry.override_keys import convert_to_stored, find_moved_row
 from gridtwin.telemetry.overrides import MAX_OVERRIDE_DURATION_US, Override, encode_override
@@ -46,10 +46,10 @@ class StatusRecorder:
             del self._tasks[stored.sensor_index]
 
 
-async def append_override(replica: Replica, stored: Override) -> None:
+async def append_override(replica: Replica, stored: Override) -> EntryId:
     # The time range lets every scan find the override for as long as it can replace an earlier one.
     start_us = stored.created_at_us
-    await replica.append(StreamKind.LIVE, encode_override(stored), start_us, start_us + MAX_OVERRIDE_DURATION_US)
+    return await replica.append(StreamKind.LIVE, encode_override(stored), start_us, start_us + MAX_OVERRIDE_DURATION_US)
 
 
 def list_report_evidence(table: TelemetryTable, areas: Sequence[int]) -> list[Override]:
