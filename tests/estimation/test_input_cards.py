@@ -127,3 +127,15 @@ def test_input_card_that_fails_just_after_a_failover_deenergizes_no_bus():
     fail_input_card(timeline, 3, delay_s=0.2)
     state = timeline.advance(4)
     assert not timeline.list_errors(timeline.time_s, state)
+
+
+def test_failed_card_hides_no_restoration_while_a_supply_meter_is_absent():
+    timeline = create_substation_timeline()
+    timeline.switch_branch(10, False)
+    fail_input_card(timeline)
+    timeline.due_times_s[timeline.sensor_ids == "p9to"] = float("inf")
+    timeline.advance(6)
+    timeline.switch_branch(10, True)
+    timeline.due_times_s[timeline.sensor_ids == "p9to"] = float("inf")
+    state = timeline.advance(7)
+    assert not timeline.list_errors(timeline.time_s, state)

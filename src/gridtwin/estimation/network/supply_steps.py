@@ -100,8 +100,9 @@ def _bound_interrupted_flow(tables: Tables, index: int, since_us: int, until_us:
 
 @compile_helper
 def _get_metered_row(tables: Tables, index: int) -> tuple[int, int]:
-    """Return the P row of end `index`, or without a sensor that of its far end, and the sign of the outflow in it."""
-    is_near = tables.history[2 * (tables.flow_start + index)].gateway >= 0
+    """Return the P row of end `index`, or without a reading that of its far end, and the sign of its outflow."""
+    near_row = 2 * (tables.flow_start + index)
+    is_near = tables.history[near_row].gateway >= 0 and tables.facts[near_row].is_present
     return 2 * (tables.flow_start + (index if is_near else index ^ 1)), 1 if is_near else -1
 
 
