@@ -76,3 +76,9 @@ E12, H9 and J6. These cases were lost or laxer; each is restored, and passes:
 | Units of coupled buses (c07efb6) | The case without reactive limits |
 
 Rightly replaced, because the behaviour changed: `sensors_disagree` (Q32), and the age of an expired gateway's readings (Q37).
+
+## The fixture of the status backfill
+
+`test_a_restart_with_a_crew_report_needs_no_archive` failed once under load. Its fixture took a cut right after an append, which two peers can
+commit before the local replica shows it. With that replica's writes delayed by 50 ms, three tests failed. The fixture now waits for the
+entry, and no assertion or limit has changed. This change has had no independent check.

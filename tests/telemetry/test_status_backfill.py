@@ -7,6 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from gridtwin.errors import UnavailableError
+from gridtwin.log.cuts import encode_cut
 from gridtwin.log.entries import StreamKind
 from gridtwin.model.frame import Evidence
 from gridtwin.telemetry.columns import decode_columns, split_frames
@@ -31,10 +32,15 @@ async def shard(tmp_path):
     """A crew has reported cb-periodic as open, 1,000 s before the time at which the clock stands."""
     tasks = []
 
+    async def append_entry(*arguments, **options):
+        """Return once a0 shows the entry. Its two peers can commit it before a0 has synced it."""
+        entry_id = await cluster.append("a0", *arguments, **options)
+        await wait_until(lambda: cluster["a0"].contains_cut(encode_cut(None, {entry_id.stream_id: entry_id.index + 1})))
+
     async def append_reading(sensor_id, offset_s, value, kind=StreamKind.LIVE, **options):
         """Return the cut that ends with the reading."""
         payload = create_payload("gw-far", [(sensor_id, offset_s, value)], **options)
-        await cluster.append("a0", payload, get_time_us(offset_s), kind)
+        await append_entry(payload, get_time_us(offset_s), kind)
         return cluster["a0"].get_cut()
 
     async def start_service():
@@ -48,7 +54,7 @@ async def shard(tmp_path):
     async with LogCluster(tmp_path) as cluster:
         times_us = get_time_us(-1000), get_time_us(-1000) + MAX_OVERRIDE_DURATION_US
         report = Override("breaker_position", get_sensor("cb-periodic"), "a", "b", *times_us, "open")
-        await cluster.append("a0", encode_override(report), times_us[0], max_event_us=times_us[1])
+        await append_entry(encode_override(report), times_us[0], max_event_us=times_us[1])
         yield SimpleNamespace(replica=cluster["a0"], append_reading=append_reading, start_service=start_service)
         for task in tasks:
             task.cancel()
