@@ -81,4 +81,4 @@ Rightly replaced, because the behaviour changed: `sensors_disagree` (Q32), and t
 
 `test_a_restart_with_a_crew_report_needs_no_archive` failed once under load. Its fixture took a cut right after an append, which two peers can
 commit before the local replica shows it. With that replica's writes delayed by 50 ms, three tests failed. The fixture now waits for the
-entry, and no assertion or limit has changed. This change has had no independent check.
+entry, and no assertion or limit has changed. A model-run review, by reading, found it as strict.
