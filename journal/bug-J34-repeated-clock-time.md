@@ -3,9 +3,12 @@
 **Found by** an independent, model-run test of the gateway fixes. After three steps of -0.9 s in an outage, one to three late readings
 were good, 1.8 or 2.7 s early. The second fix of J21 caused it, and was kept: before it, 48 of 48 correct readings were flagged for good.
 
-**Cause.** The clock has shown that time more than once, and `backdate_stamp` takes the first occurrence.
+**Cause.** The clock had shown that time more than once, and `backdate_stamp` took the first occurrence.
 
-**Open.** No fix has been tried. A reading from before the steps, reported at the same moment, is the same call. Flagging the repeated
-times would withhold both; it must spare any that may already be stored as good.
+**Fix.** A late reading is judged at every occurrence before its report, and flagged if the clock was wrong at any. A time that is
+acknowledged as good stays good. A batch that was sent as good no longer clears the flag of such a reading when it is sent again.
 
-**Test.** tests/known_bugs/test_gateway_clocks.py.
+**Test.** tests/ingest/test_clock_offsets.py, the tests with `repeat`.
+
+**Cost.** A correct reading with a repeated time is the same call, so it is flagged too if it is reported over 1 s late and after the
+steps. That concerns at most the last second before them.

@@ -12,6 +12,7 @@ import pytest
 
 from gridtwin.client.gateway_clock import GatewayClock
 from gridtwin.client.spool import Spool, create_record
+from gridtwin.model.times import get_monotonic_time_us, get_system_time_us
 from gridtwin.protocol.batch import READING_DTYPE, create_batches, decode_batch
 from tests.ingest.harness import TIMEOUT_S, AdjustableClock, start_shard, wait_until
 from tests.ingest.test_clock_evidence import replay_spool
@@ -200,3 +201,93 @@ async def test_a_delay_on_an_open_connection_causes_no_flag_or_refusal(shard, mo
         await client.drain(TIMEOUT_S)
     assert read_qualities(shard) == {1: 0, 2: 0}
     on_refused.assert_not_called()
+
+
+def create_stepped_clock(monotonic_clock, offsets_s, interval_s=1.0):
+    """The clock is exact until it steps to the first of `offsets_s` at 21 s. It is advanced every 50 ms."""
+    clock = GatewayClock(lambda: ORIGIN_US + monotonic_clock.time_us + monotonic_clock.offset_us, math.inf)
+    monotonic_clock.time_us = 18 * 10**6
+    clock.record_cluster_time(clock.read_time_us(), monotonic_clock.time_us)
+    steps = {round((21 + index * interval_s) * 1e6): round(item * 1e6) for index, item in enumerate(offsets_s)}
+    for monotonic_clock.time_us in range(18 * 10**6, 30 * 10**6, 50_000):
+        monotonic_clock.offset_us = steps.get(monotonic_clock.time_us, monotonic_clock.offset_us)
+        clock.advance_time()
+    return clock
+
+
+def restart_clock(directory, clock):
+    """Return the clock of the next process, and the spool's first batch and its stamp."""
+    with contextlib.closing(Spool(directory, "gw-a")) as spool:
+        next_clock = GatewayClock(clock.read_time_us, math.inf)
+        next_clock.adopt_stamps(spool.recovered_stamps, spool.periods.last_sample)
+        spool.save_samples(None)
+        return next_clock, spool.read_batch(spool.recovered[0]), spool.recovered_stamps[0]
+
+
+def write_record(directory, batch, stamp):
+    with contextlib.closing(Spool(directory, "gw-a")) as spool:
+        spool.write_batches([create_record(batch, stamp)])
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize(
+    ("offsets_s", "interval_s", "expected"),
+    [
+        ((-0.9, -1.8, -2.7), 1.0, {20.3: SLOW}),
+        ((-0.9, -1.8, -2.7), 1.0, {19: 0, 20.1: 0, 20.17: SLOW, 20.9: SLOW, 22: SLOW}),
+        ((-0.9,), 1.0, {20: 0, 20.5: 0, 22: 0}),
+        ((-0.55, -1.1, -0.55), 0.2, {19: 0, 20: 0, 20.2: SLOW, 20.35: 0, 20.36: 0, 20.37: 0, 20.38: 0, 22: 0}),
+    ],
+)
+def test_a_repeated_time_is_flagged_if_the_clock_was_wrong_at_any_occurrence(
+    tmp_path, monotonic_clock, offsets_s, interval_s, expected, restarts
+):
+    clock = create_stepped_clock(monotonic_clock, offsets_s, interval_s)
+    (batch,) = create_batches(0, ORIGIN_US + np.array([round(time_s * 1e6) for time_s in expected]), 1.0)
+    stamp = clock.find_stamp(batch)
+    if restarts:
+        write_record(tmp_path, batch, stamp)
+        clock, batch, stamp = restart_clock(tmp_path, clock)
+    assert list_qualities(clock, batch, stamp) == list(expected.values())
+    clock.record_cluster_time(ORIGIN_US + monotonic_clock.time_us, monotonic_clock.time_us)
+    assert list_qualities(clock, batch, stamp) == list(expected.values())
+
+
+def test_a_resend_of_an_acknowledged_time_stays_good_after_the_clock_repeats_it(monotonic_clock):
+    clock = create_stepped_clock(monotonic_clock, (-0.9, -1.8, -2.7))
+    clock.epoch.period.acknowledged_us = ORIGIN_US, ORIGIN_US + 20_500_000
+    (batch,) = create_batches(0, ORIGIN_US + np.array([20_400_000, 20_600_000]), 1.0)
+    assert list_qualities(clock, batch, clock.find_stamp(batch)) == [0, SLOW]
+
+
+@pytest.mark.parametrize(("time_s", "reboots", "expected"), [(12, False, SLOW), (12, True, 0), (5, False, 0)])
+def test_a_period_stays_open_after_an_undecided_sample_and_a_restart(
+    tmp_path, monotonic_clock, monkeypatch, time_s, reboots, expected
+):
+    """A batch from before the undecided sample at 10 s may be stored as good. Another boot's sample proves nothing."""
+    clock = GatewayClock(lambda: ORIGIN_US + monotonic_clock.time_us, math.inf)
+    clock.record_cluster_time(ORIGIN_US, 0)
+    (batch,) = create_batches(0, ORIGIN_US + time_s * 10**6, 1.0)
+    for monotonic_clock.time_us in sorted([time_s * 10**6, 10**7]):
+        if monotonic_clock.time_us == 10**7:
+            assert not clock.record_cluster_time(clock.read_time_us(), monotonic_clock.time_us - 1_500_000)
+        else:
+            stamp = clock.find_stamp(batch)
+    write_record(tmp_path, batch, stamp)
+    if reboots:
+        simulate_reboot(monkeypatch)
+    monotonic_clock.time_us = 20 * 10**6
+    for _ in range(2):
+        clock, batch, stamp = restart_clock(tmp_path, clock)
+    clock.record_cluster_time(clock.read_time_us() + 20 * 10**6, monotonic_clock.time_us)
+    assert list_qualities(clock, batch, stamp) == [expected]
+
+
+async def test_a_pause_after_an_undecided_sample_is_judged_after_a_restart(shard, gateway_machine):
+    async with shard.create_client(clock=gateway_machine, spool_directory=shard.spool_directory) as client:
+        client.disconnect()
+        client._clock.record_cluster_time(get_system_time_us(), get_monotonic_time_us() - 1_500_000)
+        pause_machine(gateway_machine, 20)
+        client.report("v", 1.0)
+    await replay_spool(shard, gateway_machine)
+    assert read_qualities(shard) == {1: SLOW}

@@ -1,17 +1,15 @@
 """Open bugs of gateway clocks. Each is in the README's known issues."""
 
 import asyncio
-import math
 
 import pytest
 
-from gridtwin.client.gateway_clock import GatewayClock
 from gridtwin.model.sensors import Quality
-from gridtwin.model.times import get_monotonic_time_us, get_system_time_us
+from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol.batch import create_batches
 from tests.ingest.harness import TIMEOUT_S, AdjustableClock, start_shard, wait_until
 from tests.ingest.test_clock_evidence import replay_spool
-from tests.ingest.test_clock_offsets import ORIGIN_US, list_qualities, monotonic_clock
+from tests.ingest.test_clock_offsets import monotonic_clock
 from tests.ingest.test_clock_verdicts import (
     gateway_machine,
     pause_machine,
@@ -95,29 +93,3 @@ async def test_a_short_pause_of_the_machine_on_an_open_connection_is_flagged(tmp
         client.report("v", 1.0)
         await client.drain(TIMEOUT_S)
         assert read_qualities(shard) == {1: Quality.CLOCK_UNSYNCHRONIZED}
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="J33: after a restart, an undecided sample is final")
-async def test_a_pause_after_an_undecided_sample_is_judged_after_a_restart(tmp_path, gateway_machine):
-    async with start_shard(tmp_path) as shard:
-        async with shard.create_client(clock=gateway_machine, spool_directory=shard.spool_directory) as client:
-            client.disconnect()
-            client._clock.record_cluster_time(get_system_time_us(), get_monotonic_time_us() - 1_500_000)
-            pause_machine(gateway_machine, 2)
-            client.report("v", 1.0)
-        await replay_spool(shard, gateway_machine)
-        assert read_qualities(shard) == {1: Quality.CLOCK_UNSYNCHRONIZED}
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="J34: a repeated time counts as its first occurrence")
-def test_a_late_reading_after_small_backward_steps_is_flagged(monotonic_clock):
-    clock = GatewayClock(lambda: ORIGIN_US + monotonic_clock.time_us + monotonic_clock.offset_us, math.inf)
-    clock.record_cluster_time(ORIGIN_US, 0)
-    for step_count in (1, 2, 3):
-        monotonic_clock.time_us, monotonic_clock.offset_us = (20 + step_count) * 10**6, -900_000 * step_count
-        clock.advance_time()
-    (batch,) = create_batches(0, clock.read_time_us(), 1.0)
-    monotonic_clock.time_us += 4 * 10**6
-    stamp = clock.find_stamp(batch)
-    clock.record_cluster_time(ORIGIN_US + monotonic_clock.time_us, monotonic_clock.time_us)
-    assert list_qualities(clock, batch, stamp) == [Quality.CLOCK_UNSYNCHRONIZED]

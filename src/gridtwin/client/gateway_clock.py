@@ -98,7 +98,10 @@ class GatewayClock:
         """Continue from the spool of earlier processes: the next sample ends the periods that they left open."""
         self.last_sample = self.first_period.earlier_sample = last_sample
         periods = {stamp.period for stamp in stamps if stamp is not None and stamp.period is not None}
-        self._open_periods += [period for period in periods if period.end is None]
+        for period in periods:
+            if period.end is None or period.is_undecided:
+                period.inherited_end = period.end
+                self._open_periods.append(period)
         for stamp in stamps:
             if stamp is not None and stamp.period is None and stamp.final_status == ClockStatus.UNVERIFIED:
                 stamp.period = self.first_period
@@ -122,7 +125,7 @@ class GatewayClock:
             return ClockChange.STEP
         if abs(offset_us - self._recorded_offset_us) > MAX_JITTER_US:
             self._recorded_offset_us = offset_us
-            self.epoch.period.record_step(after_us)
+            self.epoch.period.record_step(after_us - idle_us, after_us)
         self.time_us, self.epoch.period.offset_us = max(time_us, self.time_us + 1), offset_us
         if self.step_us < 0:
             self.epoch.start_us = min(self.epoch.start_us, time_us - idle_us)
@@ -137,16 +140,13 @@ class GatewayClock:
         """
         now_us, period = get_monotonic_time_us(), self.epoch.period
         sample = ClockSample(now_us, time_us - now_us, time_us - requested_at_us)
+        is_imprecise = now_us - requested_at_us > MAX_PRECISE_ROUND_TRIP_US
         for item in self._open_periods:
-            item.end = sample
+            is_undecided = is_imprecise and sample.compute_status(item.offset_us) == ClockStatus.UNVERIFIED
+            item.end, item.is_undecided = sample, is_undecided
             if [status in WRONG_STATUSES for status in item.list_statuses()] == [False, True]:
                 self._wrong_periods.append(item)
-        self._open_periods = [
-            item
-            for item in self._open_periods
-            if now_us - requested_at_us > MAX_PRECISE_ROUND_TRIP_US
-            and sample.compute_status(item.offset_us) == ClockStatus.UNVERIFIED
-        ]
+        self._open_periods = [item for item in self._open_periods if item.is_undecided]
         is_decided, status = not self._open_periods, sample.compute_status(period.offset_us)
         if period not in self._open_periods:
             self.epoch.start_period(sample)
@@ -246,17 +246,19 @@ def judge_late_readings(batch: Batch, stamp: ClockStamp, max_extrapolation_us: f
         """Return the status, whether a good copy may be stored, and a key that makes equal results contiguous."""
         if time_us > stamp.late_until_us:
             return batch_status, False, None
-        earlier = stamp.backdate_stamp(time_us)
-        period = earlier.period
+        occurrences, boundary_count = stamp.list_occurrences(time_us)
+        period = occurrences[0].period
         assert period is not None
         if stamp.epoch is None and time_us <= period.start_time_us:
             return stamp.spooled_status, False, stamp
-        if period is stamp.period:
-            earlier.final_status, earlier.reported_until_us = stamp.final_status, stamp.reported_until_us
+        for earlier in occurrences if period is stamp.period else ():
+            earlier.inherit_verdict(stamp)
         if period.is_acknowledged(time_us):
             return ClockStatus.CORRECT, True, period
         is_after = period.acknowledged_us is not None and time_us > period.acknowledged_us[1]
-        return earlier.compute_status(max_extrapolation_us), False, (period, is_after, earlier.offset_us)
+        statuses = [earlier.compute_status(max_extrapolation_us) for earlier in occurrences]
+        status = next((item for item in statuses if item in WRONG_STATUSES), statuses[0])
+        return status, False, (period, is_after, boundary_count, statuses)
 
     readings = np.frombuffer(batch.body, READING_DTYPE).copy()
     times_us = batch.base_time_us + (readings["stamp"] >> 8).astype(np.int64)

@@ -78,13 +78,17 @@ class ClockPeriod:
     """The end of the gateway's newest stored claim, from a Welcome after `end` showed a wrong clock."""
     start_time_us: int = 0
     """Event times up to this one belong to earlier periods of the epoch."""
-    earlier_offsets: tuple[tuple[int, int], ...] = ()
-    """For each small step of the clock, the monotonic time at which it was found, and `offset_us` before it."""
+    earlier_offsets: tuple[tuple[int, int, int], ...] = ()
+    """For each small step of the clock, the monotonic times between which it occurred, and `offset_us` before it."""
+    is_undecided: bool = False
+    """The round trip of `end` was too long to judge the clock, so the next sample of the same boot replaces it."""
+    inherited_end: ClockSample | None = None
+    """The undecided `end` of an earlier process, which may have sent the batches before it with its verdict."""
 
-    def record_step(self, monotonic_us: int) -> None:
+    def record_step(self, from_monotonic_us: int, until_monotonic_us: int) -> None:
         """Call it before `offset_us` changes."""
         if len(self.earlier_offsets) < MAX_EARLIER_OFFSET_COUNT:
-            self.earlier_offsets += ((monotonic_us, self.offset_us),)
+            self.earlier_offsets += ((from_monotonic_us, until_monotonic_us, self.offset_us),)
 
     def is_acknowledged(self, time_us: int) -> bool:
         return self.acknowledged_us is not None and self.acknowledged_us[0] <= time_us <= self.acknowledged_us[1]
@@ -163,6 +167,9 @@ class ClockStamp:
     def _may_be_stored_as_good(self, period: ClockPeriod, offset_us: int) -> bool:
         may_be_sent = self.final_status == ClockStatus.CORRECT
         if period.stored_until_us is None or not self.reported_until_us:
+            start, end = period.start, period.inherited_end
+            if start is not None and end is not None and self.monotonic_us <= end.monotonic_us:
+                may_be_sent |= _compute_status_between(start, end, self.monotonic_us, offset_us) == ClockStatus.CORRECT
             return may_be_sent
         if self.epoch is None and period.start is not None:  # The spool does not record a later transmission.
             may_be_sent |= period.start.compute_status(offset_us) == ClockStatus.CORRECT
@@ -174,18 +181,41 @@ class ClockStamp:
         return self.monotonic_us + self.offset_us - MAX_CLOCK_LEAD_US - 1
 
     def backdate_stamp(self, time_us: int) -> "ClockStamp":
-        """Return the stamp for the earlier moment of this epoch at which the clock showed `time_us`."""
+        """Return the last occurrence of `time_us` at which the clock is proven wrong, or else the last one."""
+        occurrences = self.list_occurrences(time_us)[0]
+        return max(reversed(occurrences), key=lambda stamp: stamp.compute_status(math.inf) in WRONG_STATUSES)
+
+    def list_occurrences(self, time_us: int) -> tuple[list["ClockStamp"], int]:
+        """Return a stamp for each earlier moment of one period at which the clock can have shown `time_us`.
+
+        The second value increases with `time_us` whenever the offsets of these stamps change within the period.
+        """
         period, offset_us = self.period, self.offset_us
         assert period is not None
         assert offset_us is not None
         if self.epoch is not None and time_us <= period.start_time_us:
             period = self.epoch.find_period(time_us)
             offset_us = period.offset_us
-        for step_monotonic_us, earlier_offset_us in period.earlier_offsets:
-            if time_us - earlier_offset_us < step_monotonic_us <= self.monotonic_us:
-                offset_us = earlier_offset_us
-                break
-        return ClockStamp(offset_us, self.source, monotonic_us=time_us - offset_us, period=period, epoch=self.epoch)
+        steps = [step for step in period.earlier_offsets if step[0] <= self.monotonic_us]
+        stamps: list[ClockStamp] = []
+        start_us, boundary_count = -math.inf, 0
+        for next_start_us, end_us, earlier_offset_us in (*steps, (math.inf, math.inf, offset_us)):
+            monotonic_us = time_us - earlier_offset_us
+            boundary_count += (monotonic_us >= start_us) + (monotonic_us >= end_us)
+            if monotonic_us < end_us and (monotonic_us >= start_us or not stamps):
+                stamps.append(
+                    ClockStamp(earlier_offset_us, self.source, ClockStatus.UNVERIFIED, monotonic_us, period, self.epoch)
+                )
+            start_us = next_start_us
+        return stamps, boundary_count
+
+    def inherit_verdict(self, batch_stamp: "ClockStamp") -> None:
+        """Adopt the final verdict of this late reading's batch, unless the reading was flagged when that was sent."""
+        start = self.list_samples()[0]
+        assert self.offset_us is not None
+        was_flagged = start is not None and start.compute_status(self.offset_us) in WRONG_STATUSES
+        if batch_stamp.final_status != ClockStatus.CORRECT or not was_flagged:
+            self.final_status, self.reported_until_us = batch_stamp.final_status, batch_stamp.reported_until_us
 
     def record_acknowledgement(self, base_time_us: int) -> None:
         if self.period is not None and self.offset_us is not None and self.compute_status() == ClockStatus.CORRECT:

@@ -40,6 +40,8 @@ class PeriodFile:
             logger.error("clock_periods_unreadable", path=str(path), error=str(error))
         if not boot_id or self._content.boot_id != boot_id:
             self._content.boot_id, self._content.last_sample = boot_id, None
+            for entry in self._content.entries.values():
+                entry.period.is_undecided = False
         self._saved_data = msgspec.json.encode(self._content)
 
     @property
