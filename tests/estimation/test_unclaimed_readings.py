@@ -23,3 +23,15 @@ def test_current_flows_without_claims_keep_their_sigmas_and_refute_a_crew_report
     for row in (claimed.breakers[breaker], unclaimed.breakers[breaker]):
         assert (row["position"], row["reason"]) == (Position.CLOSED, Reason.INFERRED_FROM_FLOWS)
     np.testing.assert_allclose(unclaimed.branches["sigma"], claimed.branches["sigma"], rtol=0.01)
+
+
+def test_current_readings_do_not_expire_with_the_last_claim_of_their_gateway():
+    system = create_system(120, 1)
+    (frame,) = create_case(system).get_frames()
+    states = []
+    for claim_age_us in (NO_AGE_US, 4_500_000):
+        frame.gateway_age_us[:] = claim_age_us
+        states.append(estimate_frames(system, [frame], AS_OF_US, is_live=True))
+    for state in states:
+        assert (state.breakers["reason"] == Reason.MEASURED).all()
+    np.testing.assert_array_equal(states[0].branches["label"], states[1].branches["label"])

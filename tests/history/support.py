@@ -52,7 +52,10 @@ async def send_readings(supervisor, system, sensors, times_us, values):
     async def send_gateway(gateway):
         gateway_id, rows = system.sensors.gateway_id[gateway].decode(), gateways == gateway
         wire_index = sensors[rows] - system.gateway_sensor_start[gateway]
-        async with GatewayClient.from_profile(gateway_id, profiles[gateway_id], spool_directory=None) as client:
+        # With a flush timer, a slow connection would add a heartbeat, after which the gateway counts as silent.
+        async with GatewayClient.from_profile(
+            gateway_id, profiles[gateway_id], spool_directory=None, flush_interval_s=None
+        ) as client:
             for batch in create_batches(wire_index, times_us[rows], values[rows]):
                 client.submit_encoded(batch.body, batch.base_time_us, 0)
             await client.drain(TIMEOUT_S)

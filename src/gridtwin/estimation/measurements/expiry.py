@@ -3,6 +3,7 @@
 import numpy as np
 
 from gridtwin.arrays import IndexArray
+from gridtwin.estimation.measurements.readings import CLOCK_TOLERANCE_US
 from gridtwin.estimation.network.layout import UNREPORTED, Tables
 from gridtwin.estimation.parameters import OPENING_SIGMAS, TRIP_VOLTAGE_CHANGE
 from gridtwin.model.frame import NO_AGE_US
@@ -20,9 +21,11 @@ def expire_silent_gateways(tables: Tables, gateway_age_us: IndexArray) -> None:
     if not is_expired.any():
         return
     rows, ends, gateway = tables.rows, tables.ends, tables.history["gateway"]
-    is_removed = (gateway >= 0) & is_expired[gateway] & (rows["reading_weight"] > 0)
+    min_age_us = MAX_LIVE_SILENCE_US - CLOCK_TOLERANCE_US  # A gateway may send newer readings without claims.
+    is_removed = (gateway >= 0) & is_expired[gateway] & (rows["reading_weight"] > 0) & (rows["age_us"] > min_age_us)
     rows["reading_weight"][is_removed] = rows["weight"][is_removed] = 0.0
     is_removed = (ends["breaker"] >= 0) & is_expired[ends["gateway"]]
+    is_removed &= ends["is_override"] | (ends["silence_us"] > min_age_us)
     ends["report"][is_removed], ends["change_age_us"][is_removed] = UNREPORTED, NO_AGE_US
 
 
