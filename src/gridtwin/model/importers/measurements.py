@@ -36,6 +36,8 @@ class Model:
     sensors: Sensors | None = None
     readings: Readings | None = None
     current_phasors: CurrentPhasors | None = None
+    grid_notes: tuple[str, ...] = ()
+    """Messages for the user that also apply if other sensors replace the model's."""
     notes: tuple[str, ...] = ()
     """For the user: measurements in the file that are not used."""
     is_frequency_assumed: bool = False

@@ -15,6 +15,7 @@ from gridtwin.model.grid import UNLIMITED_MW, BranchKind, Grid, ShuntSteps
 from gridtwin.model.importers.builder import GridBuilder, list_positions
 from gridtwin.model.importers.measurements import MeasurementBuilder, Model, describe_skipped
 from gridtwin.model.importers.pandapower_characteristics import find_characteristic_rows, merge_characteristics
+from gridtwin.model.importers.pandapower_missing_values import describe_missing_schedules, refuse_missing_parameters
 from gridtwin.model.importers.pandapower_network import SIDES, SWITCH_TYPES, WINDINGS, Network, unwrap_value
 from gridtwin.model.importers.pandapower_transformers import Terminals, add_transformers
 from gridtwin.model.importers.pandapower_voltage_response import VSC_TABLES, add_compensators, get_load_fractions
@@ -52,11 +53,13 @@ def parse_pandapower(document: dict[str, Any], frequency_hz: float | None = None
     _add_lines(builder, network, _get_frequency(network, frequency_hz))
     _add_transformers(builder, network)
     _add_impedances_and_switches(builder, network)
-    _add_appliances(builder, network)
+    notes: list[str] = []
+    _add_appliances(builder, network, notes)
+    refuse_missing_parameters(network)
     network.refuse_unread_elements()
     position = _get_positions(buses)
     grid = builder.build_grid(None if position is None else position[bus_row])
-    return _convert_measurements(grid, network)
+    return replace(_convert_measurements(grid, network), grid_notes=(*notes, *describe_missing_schedules(network)))
 
 
 def _get_frequency(network: Network, given_hz: float | None) -> float:
@@ -187,18 +190,18 @@ def _get_capacities(rows: Records) -> FloatArray:
     return rows.get_numbers("max_p_mw", np.where(rated_mva > 0, rated_mva, np.nan))
 
 
-def _add_appliances(builder: GridBuilder, network: Network) -> None:
+def _add_appliances(builder: GridBuilder, network: Network, notes: list[str]) -> None:
     for name in ("svc", "ssc"):
         bus, is_in_service = network.locate_buses(name)
         builder.buses.is_zero_injection[bus[is_in_service]] = False
     for name in (*_LOAD_TABLES, *VSC_TABLES):
-        fractions = get_load_fractions(network) if name == "load" else 0
+        fractions = get_load_fractions(network, notes) if name == "load" else 0
         builder.add_loads(*network.locate_buses(name), _get_scheduled_power(network[name]), fractions)
     # The constant-impedance part of a ward is a shunt; that of an extended ward is part of its injection.
     power_mva = network["xward"].get_complex_numbers("pz_mw", "qz_mvar", 0)
     bus, is_in_service = network.locate_buses("xward")
     builder.add_loads(bus, is_in_service & (power_mva != 0), power_mva, np.array([[0], [0], [1], [1]]))
-    add_compensators(builder, network)
+    add_compensators(builder, network, notes)
     for name in ("sgen", "asymmetric_sgen"):
         power_mva, rating_mw = _get_scheduled_power(network[name]), _get_capacities(network[name])
         rating_mw = np.where(rating_mw > power_mva.real, np.minimum(rating_mw, UNLIMITED_MW), np.nan)

@@ -11,7 +11,9 @@ from gridtwin.model.importers.pandapower_network import Network, unwrap_value
 from gridtwin.model.importers.records import Records
 from gridtwin.model.tables import find_rows
 
-_TABULATED_PREFIXES = ("vk", "voltage_ratio", "angle_deg", "p_mw", "q_mvar")
+_COMMON_FIELDS = ("voltage_ratio", "angle_deg", "p_mw", "q_mvar")
+"""Unlike the vk columns, they apply to every row of their table."""
+_TABULATED_PREFIXES = ("vk", *_COMMON_FIELDS)
 
 
 def find_characteristic_rows(
@@ -32,6 +34,8 @@ def merge_characteristics(rows: Records, characteristics: Records, flag_field: s
     for field, values in characteristics.columns.items():
         if str(field).startswith(_TABULATED_PREFIXES):
             rows = rows.with_numbers(field, np.where(is_tabulated, values[source], rows.get_objects(field)))
+        if field in _COMMON_FIELDS:
+            rows.require(~is_tabulated | np.isfinite(rows.get_numbers(field, np.nan)), field, "a value at each step")
     return rows
 
 

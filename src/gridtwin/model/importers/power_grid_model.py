@@ -58,14 +58,16 @@ def parse_power_grid_model(document: dict[str, Any], frequency_hz: float | None 
     builder.shunt_steps = create_uniform_shunt_steps(
         tables["shunt"].id, shunt_bus, highest=1, initial=is_shunt_connected, step_pu=_get_shunt_admittances(tables)
     )
+    notes: list[str] = []
     for name in ("sym_load", "asym_load"):
-        fractions = _get_voltage_exponents(tables[name]) == np.array([[1], [1], [2], [2]])
-        builder.add_loads(*_locate_appliances(tables, name), _get_specified_power(tables[name]), fractions)
+        fractions = _get_voltage_exponents(tables[name], notes) == np.array([[1], [1], [2], [2]])
+        builder.add_loads(*_locate_appliances(tables, name), _get_specified_power(tables[name], notes), fractions)
     for name in ("sym_gen", "asym_gen"):
-        power_mva, setpoint_pu = _get_specified_power(tables[name]), _get_setpoints(tables, name)
-        exponent = _get_voltage_exponents(tables[name])
+        power_mva, setpoint_pu = _get_specified_power(tables[name], notes), _get_setpoints(tables, name)
+        exponent = _get_voltage_exponents(tables[name], notes)
         builder.add_generators(*_locate_appliances(tables, name), power_mva, setpoint_pu, voltage_exponent=exponent)
     sources = tables["source"]
+    notes += sources.describe_missing_values(["u_ref"])
     source_angle = np.rad2deg(sources.get_numbers("u_ref_angle", 0))
     builder.add_sources(*_locate_appliances(tables, "source"), sources.get_positive_numbers("u_ref", 1), source_angle)
     grid = builder.build_grid()
@@ -74,6 +76,7 @@ def parse_power_grid_model(document: dict[str, Any], frequency_hz: float | None 
     _add_voltage_sensors(measurements, tables)
     _add_power_sensors(measurements, grid, tables)
     model = measurements.build_model(grid, _add_current_sensors(measurements, grid, tables))
+    model = replace(model, grid_notes=tuple(notes))
     return replace(model, is_frequency_assumed=frequency_hz is None and bool(tables["line"].get_numbers("c1").any()))
 
 
@@ -147,21 +150,24 @@ def _get_shunt_admittances(tables: _Tables) -> ComplexArray:
     return np.asarray(shunts.get_complex_numbers("g1", "b1") * base_kv**2)
 
 
-def _get_voltage_exponents(records: Records) -> FloatArray:
+def _get_voltage_exponents(records: Records, notes: list[str]) -> FloatArray:
     """Convert LoadGenType, which is 1 for const_impedance and 2 for const_current, to `Generators.voltage_exponent`."""
+    notes += records.describe_missing_values(["type"])
     load_type = records.get_numbers("type", 0)
+    records.require(np.isin(load_type, (0, 1, 2)), "type", "0, 1 or 2")
     return np.select([load_type == 1, load_type == 2], [2.0, 1.0], np.nan)
 
 
-def _get_specified_power(records: Records) -> ComplexArray:
+def _get_specified_power(records: Records, notes: list[str]) -> ComplexArray:
     """Return the scheduled power in MVA, summed over the phases of an asymmetric appliance."""
     parts = []
     for field in ("p_specified", "q_specified"):
         phases = [value if isinstance(value, list) else [value] for value in records.get_objects(field)]
         owner = np.repeat(np.arange(len(records)), np.array([len(values) for values in phases], np.int64))
         flat = np.fromiter((value for values in phases for value in values), object, len(owner))
-        numbers = Records(records.name, records.id[owner], {field: flat}).get_numbers(field, 0)
-        parts.append(np.bincount(owner, numbers, len(records)))
+        phase_rows = Records(records.name, records.id[owner], {field: flat})
+        notes += phase_rows.describe_missing_values([field])
+        parts.append(np.bincount(owner, phase_rows.get_numbers(field, 0), len(records)))
     return np.asarray((parts[0] + 1j * parts[1]) / 1e6)
 
 
@@ -285,6 +291,8 @@ def _get_tap_positions(rows: Records) -> tuple[FloatArray, FloatArray, FloatArra
 
 def _get_winding_voltages(rows: Records, fields: tuple[str, ...]) -> list[FloatArray]:
     position, first, nominal, last = _get_tap_positions(rows)
+    has_step = np.isfinite(rows.get_numbers("tap_size", np.nan)) | (position == nominal)
+    rows.require(has_step, "tap_size", "a finite number, because the tap range has positions other than tap_nom")
     step_v = np.where(last > first, 1, -1) * (position - nominal) * rows.get_numbers("tap_size", 0)
     side = rows.get_numbers("tap_side", -1)
     rows.require(np.isin(side, range(len(fields))) | (step_v == 0), "tap_side", f"0 to {len(fields) - 1}")

@@ -52,6 +52,22 @@ class Records:
             return numbers
         return np.where(np.isnan(numbers), default, numbers)
 
+    def get_finite_numbers(self, field: str) -> FloatArray:
+        """Return NaN for each missing or infinite value."""
+        numbers = self.get_numbers(field, np.nan)
+        return np.where(np.isfinite(numbers), numbers, np.nan)
+
+    def describe_missing_values(
+        self, fields: Sequence[str], consequence: str = "what-ifs and the simulator use a default"
+    ) -> list[str]:
+        """Return a note for the user on each of `fields` that has a missing or infinite value."""
+        notes = []
+        for field in fields:
+            if len(ids := self.id[np.isnan(self.get_finite_numbers(field))]):
+                others = f" and {len(ids) - 1} more" if len(ids) > 1 else ""
+                notes.append(f"{self.name} {ids[0]}{others}: {field} has no finite value; {consequence}")
+        return notes
+
     def get_complex_numbers(self, real_field: str, imaginary_field: str, default: float | None = None) -> ComplexArray:
         return np.asarray(self.get_numbers(real_field, default) + 1j * self.get_numbers(imaginary_field, default))
 

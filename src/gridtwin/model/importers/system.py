@@ -28,7 +28,7 @@ def read_model_with_sensors(model_path: Path, sensors_path: Path | None, frequen
 
         notes: list[str] = []
         sensors = read_sensors(sensors_path, model.grid, notes)
-        model = Model(model.grid, sensors, notes=tuple(notes))
+        model = Model(model.grid, sensors, grid_notes=model.grid_notes, notes=tuple(notes))
     if model.sensors is None:
         raise InvalidInputError(f"model={str(model_path)!r} contains no sensors; pass --sensors")
     return model
@@ -58,7 +58,7 @@ def read_cluster_model(
     model = read_model_with_sensors(model_path, sensors_path, frequency_hz)
     assert model.sensors is not None
     if notes is not None:
-        notes += model.notes
+        notes += model.grid_notes + model.notes
     if len(model.sensors) == 0:
         raise InvalidInputError(f"sensors={str(sensors_path)!r} has no rows; expected at least one sensor")
     count = np.bincount(model.sensors.gateway_index, minlength=len(model.sensors.gateway_id))
