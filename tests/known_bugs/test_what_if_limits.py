@@ -7,7 +7,6 @@ import pytest
 
 from tests.whatif.cases import run_actions
 from tests.whatif.networks import create_network, estimate_network, solve_network
-from tests.whatif.test_unit_outputs import create_feeder, run_with_changed_unit
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -27,13 +26,3 @@ def test_the_range_covers_a_trip_that_an_error_of_a_reactance_hides(tmp_path):
     if solve_network(truth, [0]).res_line.loading_percent[1] < 103:
         pytest.fail("the true grid has no overload")
     assert len(result.steps) > 1 or result.outcome_range is not None
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Z35: the model does not show storage without a schedule")
-def test_unscheduled_storage_beside_a_running_unit_starts_no_retired_unit(tmp_path):
-    model = create_feeder()
-    pandapower.create_gen(model, 2, 50, 1.02, max_p_mw=200, in_service=False)
-    pandapower.create_sgen(model, 2, 1)
-    pandapower.create_storage(model, 2, 0, 10)
-    result, _ = run_with_changed_unit(tmp_path, model, "storage", ("lose_branch", 0), p_mw=-5.0)
-    assert result.lost_mw >= 79

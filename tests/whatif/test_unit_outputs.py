@@ -107,6 +107,15 @@ def test_the_export_of_a_battery_starts_no_unit(tmp_path, scheduled_mw):
     assert result.lost_mw == pytest.approx(80, abs=0.1)
 
 
+def test_unscheduled_storage_beside_a_running_unit_starts_no_retired_unit(tmp_path):
+    model = create_feeder()
+    pandapower.create_gen(model, 2, 50, 1.02, max_p_mw=200, in_service=False)
+    pandapower.create_sgen(model, 2, 1)
+    pandapower.create_storage(model, 2, 0, 10)
+    result, _ = run_with_changed_unit(tmp_path, model, "storage", ("lose_branch", 0), p_mw=-5.0)
+    assert result.lost_mw >= 79
+
+
 def test_a_static_generator_without_a_schedule_has_an_output_within_its_rating(tmp_path):
     model = create_feeder()
     pandapower.create_sgen(model, 1, 0, sn_mva=50)

@@ -179,7 +179,10 @@ class ShuntSteps:
 
 @dataclass(frozen=True)
 class DependentLoads:
-    """The parts of `Buses.load_p_mw` and `load_q_mvar` at each bus where at least one depends on the voltage."""
+    """The parts of `Buses.load_p_mw` and `load_q_mvar` at each bus where at least one depends on the voltage.
+
+    It also has the loads of a bus without scheduled P that has generators both in and out of service.
+    """
 
     bus_id: Int64Array
     p_mw: FloatArray
@@ -194,6 +197,10 @@ class DependentLoads:
 
     def __len__(self) -> int:
         return len(self.bus_id)
+
+    def find_dependent_rows(self) -> BoolArray:
+        has_current = (self.current_p_fraction != 0) | (self.current_q_fraction != 0)
+        return np.asarray(has_current | (self.impedance_p_fraction != 0) | (self.impedance_q_fraction != 0))
 
 
 @dataclass(frozen=True)

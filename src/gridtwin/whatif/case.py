@@ -293,7 +293,8 @@ def _find_started_generators(grid: Grid, state: State) -> BoolArray:
     capacity_mw[generators.dc_line_number > 0] = UNLIMITED_MW
     limit_mw = np.bincount(bus, capacity_mw * generators.is_in_service, len(cells)) + OUTPUT_SIGMAS * cells["sigma"]
     is_exporting = cells["value"] > limit_mw + POWER_RESOLUTION_PU * grid.base_mva
-    # A load may be storage, which can export too. Without a schedule, it shows only in `is_zero_injection`.
+    # A load may be storage, which can export too. Without a schedule, only these two fields show it.
+    is_exporting &= ~np.isin(grid.buses.id, grid.dependent_loads.bus_id)
     is_exporting &= (grid.buses.load_p_mw == 0) & ~grid.buses.is_slack
     is_exporting &= grid.buses.is_zero_injection | (np.bincount(bus, generators.is_in_service, len(cells)) > 0)
     is_candidate = ~generators.is_in_service & ~(generators.dc_line_number > 0)

@@ -81,7 +81,8 @@ class VoltageResponse:
 
 
 def has_voltage_response(grid: Grid) -> bool:
-    return bool(len(grid.dependent_loads) or len(grid.compensators) or (grid.generators.voltage_exponent > 0).any())
+    has_dependent_load = grid.dependent_loads.find_dependent_rows().any()
+    return bool(has_dependent_load or len(grid.compensators) or (grid.generators.voltage_exponent > 0).any())
 
 
 def scale_schedules(generators: Generators, magnitude_pu: FloatArray) -> Generators:

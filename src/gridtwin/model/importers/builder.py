@@ -212,9 +212,12 @@ class GridBuilder:
         buses = replace(self.buses, substation_index=substation_index)
         generators, taps = concatenate_tables(self._generators), concatenate_tables(self._taps)
         loads, compensators = concatenate_tables(self._loads), concatenate_tables(self._compensators)
-        is_dependent = (loads.current_p_fraction != 0) | (loads.current_q_fraction != 0)
-        is_dependent |= (loads.impedance_p_fraction != 0) | (loads.impedance_q_fraction != 0)
-        loads = select_rows(loads, np.isin(loads.bus_id, loads.bus_id[is_dependent]))
+        # Beside a running unit, `Buses` does not show unscheduled storage, whose export could seem a stopped unit's.
+        bus, is_in_service = generators.bus_index, generators.is_in_service
+        shared_bus = np.intersect1d(bus[is_in_service], bus[~is_in_service])
+        unscheduled_id = buses.id[shared_bus[buses.load_p_mw[shared_bus] == 0]]
+        listed_id = np.union1d(loads.bus_id[loads.find_dependent_rows()], unscheduled_id)
+        loads = select_rows(loads, np.isin(loads.bus_id, listed_id))
         return Grid(1.0, buses, branches, generators, substations, taps, self.shunt_steps, loads, compensators)
 
 
