@@ -16,3 +16,4 @@ been run as tests, and S33 has none.
 about 9,000 abandoned requests. Of another person's 1,105 reads, only one, to a node that was down, failed. The servers' memory by sixth was 5.53, 5.89, 5.99,
 5.98, 6.00 and 5.85 GiB. A history node grew by 60 MiB for 18 minutes, and then by 8 MiB. The busy what-if node grew by 0.6 MiB a minute to the end; its cache of
 versions is the suspected cause, unconfirmed. The checker reported one violation, of P13, because it asked for a version that retention had deleted.
+It still makes every request, and now accepts status 410 only for data that may have expired (`tests/rollout/test_checker_retention.py`).

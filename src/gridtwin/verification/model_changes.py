@@ -4,9 +4,10 @@ The checks of P1 and P5 cover the simulated gateways, which keep their first poi
 """
 
 import asyncio
+import contextlib
 import re
 import sys
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
@@ -18,7 +19,7 @@ import numpy as np
 from gridtwin.client.gateway import GatewayClient
 from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.initialization import get_profile_path
-from gridtwin.errors import GridtwinError
+from gridtwin.errors import DataDeletedError, GridtwinError
 from gridtwin.model.assembly import build_system
 from gridtwin.model.storage import load_system, save_system
 from gridtwin.model.system import System
@@ -29,6 +30,7 @@ from gridtwin.simulator.simulation import Simulation
 from gridtwin.verification.clock import sleep_until
 from gridtwin.verification.model_plan import PROBE_GATEWAY_ID, PROBE_SENSOR_IDS, plan_changes
 from gridtwin.verification.read_back import READ_BACK_TIMEOUT_S
+from gridtwin.verification.soak import get_retained_start_us
 from gridtwin.verification.summary import Findings
 
 PROBE_INTERVAL_S = 0.2
@@ -38,6 +40,8 @@ OFFLINE_CHANGE_INDICES = range(3, 7)
 """During these changes the probe gateway is disconnected, and spools with its first point list."""
 TIMEOUT_S = 60.0
 CONCURRENT_CHECK_COUNT = 4
+LOOKBACK_US = 60_000_000
+"""A request also needs the entries of this time before the first time that it names."""
 
 
 @dataclass(frozen=True)
@@ -81,9 +85,10 @@ class ModelChanger:
         self._simulation, self._config_path, self._changes = simulation, config_path, changes
         self._findings = Findings()
         self._probe: _ProbeGateway | None = None
-        self._answers: list[tuple[str, Callable[[], Awaitable[Any]], Any]] = []
-        """A description, a request about the past, and its answer before a change."""
-        self._activations: list[tuple[int, str, SavedChange]] = []
+        self._answers: list[tuple[str, int, Callable[[], Awaitable[Any]], Any]] = []
+        """A description, the first time that a request names, the request, and its answer before a change."""
+        self._activations: list[tuple[int, str, SavedChange, int]] = []
+        """The first version, the model's hash, the change, and the start time of its command."""
         self._boundaries: list[tuple[int, int, str]] = []
         """The versions between which a subscription saw the model change, and the new model."""
 
@@ -152,7 +157,7 @@ class ModelChanger:
         if process.returncode or not (match := re.search(r"Model (\w+) is active from version (\d+)", output)):
             self._findings.add_violation("P13", f"the change to {change.description} failed: {output[-300:]}")
             return False
-        self._activations.append((int(match[2]), match[1], change))
+        self._activations.append((int(match[2]), match[1], change, start_us))
         self._findings.add_maximum("model_change_max_s", (get_system_time_us() - start_us) / 1e6)
         self._findings.add_sum("model_change_count", get_system_time_us() < self._simulation.end_us)
         return True
@@ -163,6 +168,7 @@ class ModelChanger:
         try:
             status = await client.get_status([0])
             version, as_of_us = status.version, parse_time(status.as_of)
+            trend_start_us = max(self._simulation.start_time_us, get_retained_start_us(self._simulation, as_of_us))
             requests: dict[str, Callable[[], Awaitable[Any]]] = {
                 "the export": partial(client.export_state, "csv", [0], version=version),
                 "the rejections": partial(client.list_rejections, [0], version=version),
@@ -171,7 +177,7 @@ class ModelChanger:
                 "the trend": partial(
                     client.get_series,
                     "voltage_pu",
-                    self._simulation.start_time_us,
+                    trend_start_us,
                     as_of_us,
                     bus_id=bus_id,
                     known_at=version,
@@ -179,18 +185,32 @@ class ModelChanger:
                 ),
             }
             for name, request in requests.items():
-                self._answers.append((f"{name} of {version=}", request, await request()))
+                start_us = trend_start_us if name == "the trend" else as_of_us
+                self._answers.append((f"{name} of {version=}", start_us, request, await request()))
         except GridtwinError as error:
             self._findings.add_note(f"a request before a model change failed: {error}")
+
+    @contextlib.contextmanager
+    def _suppress_expiry(self, start_us: int) -> Iterator[None]:
+        """Suppress DataDeletedError only if a request from `start_us` on needs entries older than `retention_s`."""
+        try:
+            yield
+        except DataDeletedError:
+            retention_s = self._simulation.scenario.cluster.retention_s
+            if retention_s is None or get_system_time_us() - start_us + LOOKBACK_US < retention_s * 1e6:
+                raise
 
     async def _check_answers(self) -> None:
         semaphore = asyncio.Semaphore(CONCURRENT_CHECK_COUNT)
 
-        async def check_answer(description: str, request: Callable[[], Awaitable[Any]], answer: Any) -> None:
+        async def check_answer(
+            description: str, start_us: int, request: Callable[[], Awaitable[Any]], answer: Any
+        ) -> None:
             try:
                 async with semaphore:
-                    if await request() != answer:
-                        self._findings.add_violation("P13", f"{description} differs after a model change")
+                    with self._suppress_expiry(start_us):
+                        if await request() != answer:
+                            self._findings.add_violation("P13", f"{description} differs after a model change")
             except GridtwinError as error:
                 self._findings.add_violation("P13", f"{description} is unreadable after a model change: {error}")
 
@@ -199,10 +219,11 @@ class ModelChanger:
     async def _check_activations(self, client: OperatorClient) -> None:
         """Each model is in force from exactly the version that the command printed, and is the one that it read."""
         findings, previous_hash = self._findings, self._simulation.system.content_hash
-        for version, model_hash, change in self._activations:
-            hashes = [(await client.get_version(number)).model_hash for number in (version - 1, version)]
-            if hashes != [previous_hash, model_hash]:
-                findings.add_violation("P13", f"the change to {change.description} is not at {version=}: {hashes=}")
+        for version, model_hash, change, start_us in self._activations:
+            with self._suppress_expiry(start_us):
+                hashes = [(await client.get_version(number)).model_hash for number in (version - 1, version)]
+                if hashes != [previous_hash, model_hash]:
+                    findings.add_violation("P13", f"the change to {change.description} is not at {version=}: {hashes=}")
             previous_hash, model, expected = model_hash, await client.get_model(model_hash), load_system(change.path)
             for name, ids, expected_ids in (
                 ("buses", model.buses.id, expected.grid.buses.id),
@@ -212,7 +233,7 @@ class ModelChanger:
                 if not np.array_equal(np.sort(ids), np.sort(expected_ids)):
                     findings.add_violation("P13", f"after the change to {change.description}, the {name} are others")
         for before, after, model_hash in self._boundaries:
-            if not any(before < version <= after and model_hash == item for version, item, _ in self._activations):
+            if not any(before < version <= after and model_hash == item for version, item, *_ in self._activations):
                 findings.add_violation("P13", f"version={after} has {model_hash=}, which no change activated there")
 
     async def _check_probe(self, client: OperatorClient, probe: _ProbeGateway) -> None:
@@ -223,7 +244,15 @@ class ModelChanger:
             if len(self._activations) == len(self._changes) and not sent:
                 self._findings.add_violation("P13", f"the probe gateway never learned {sensor_id=}")
             elif sent:
-                stored = await client.read_readings(sent[0][0], sent[-1][0] + 1, sensor_id=sensor_id)
-                if stored[["event_time_us", "value"]].tolist() != sent:
-                    message = f"{sensor_id=} sent {len(sent)} readings of {sent[0][1]}, and has {len(stored)} stored"
-                    self._findings.add_violation("P13", f"{message} with the values {set(stored['value'].tolist())}")
+                with self._suppress_expiry(sent[0][0]):
+                    await self._compare_readings(client, sensor_id, sent)
+                    continue
+                retained_us = get_retained_start_us(self._simulation, get_system_time_us())
+                if retained := [reading for reading in sent if reading[0] >= retained_us]:
+                    await self._compare_readings(client, sensor_id, retained)
+
+    async def _compare_readings(self, client: OperatorClient, sensor_id: str, sent: list[tuple[int, float]]) -> None:
+        stored = await client.read_readings(sent[0][0], sent[-1][0] + 1, sensor_id=sensor_id)
+        if stored[["event_time_us", "value"]].tolist() != sent:
+            message = f"{sensor_id=} sent {len(sent)} readings of {sent[0][1]}, and has {len(stored)} stored"
+            self._findings.add_violation("P13", f"{message} with the values {set(stored['value'].tolist())}")
