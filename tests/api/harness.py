@@ -110,7 +110,12 @@ class StoreLink:
         self._store = store
 
     async def get(self, key):
-        value = await self._store.get(key)
+        return await self._hold_reply(await self._store.get(key))
+
+    async def list_prefix(self, prefix):
+        return await self._hold_reply(await self._store.list_prefix(prefix))
+
+    async def _hold_reply(self, value):
         self.held_count += not self.is_open.is_set()
         await self.is_open.wait()
         return value

@@ -17,10 +17,12 @@ from gridtwin.errors import DataDeletedError, NotFoundError, UnavailableError
 from gridtwin.log.blobs import BlobRef, BlobStore
 from gridtwin.metadata.store import MetadataStore
 from gridtwin.protocol.alarms import Alarm, AlarmHistory
-from gridtwin.versions.answers import AnswerStore
+from gridtwin.versions.answers import AnswerStore, get_item_key
 from gridtwin.versions.manifest import decode_record, encode_record
 
 HEAD_KEY = "alarms/head"
+BACKUP_SEQUENCE = "alarms/backup"
+PAGE_SEQUENCE = "alarms/history"
 MAX_CHANGE_COUNT = 64
 """A checkpoint replaces this many changes, which bounds the head's size and a restarted node's reads."""
 
@@ -39,6 +41,7 @@ class _Head(msgspec.Struct, frozen=True):
     checkpoint_revision: int
     changes: tuple[BlobRef, ...] = ()
     progress: Progress | None = None
+    needs_checkpoint: bool = False
 
     @property
     def revision(self) -> int:
@@ -73,7 +76,7 @@ class AlarmStore:
         """Return the table with every change that was committed before this call."""
         async with self._lock:
             await self._read_head()
-            if self._head is None and await self._answers.list_chunks(_get_backup_key(0)):
+            if self._head is None and await self._answers.count_items(BACKUP_SEQUENCE):
                 # After a restore, the list is not empty, although no node has evaluated a version yet.
                 await self._create_head()
                 await self._read_head()
@@ -110,17 +113,23 @@ class AlarmStore:
             raise UnavailableError("the cluster has no alarm list yet", 0.5)
         async with self._backup_lock:
             while self._backup_revision < head.revision:
-                backup = await self._find_newest_backup()
-                if backup is None:
-                    data = await self._answers.put_answer(_get_backup_key(self._backup_count), encode_record(head))
-                    backup, self._backup_count = decode_record(data, _Head), self._backup_count + 1
-                self._backup_revision = backup.revision
+                if (backup := await self._find_newest_backup()) is None:
+                    await self._answers.put_item(BACKUP_SEQUENCE, self._backup_count, encode_record(head))
+                else:
+                    self._backup_revision = backup.revision
+
+    async def request_checkpoint(self) -> None:
+        """Make the next commit store the whole table. Running nodes still have it if the log has lost its blobs."""
+        while (stored := await self._metadata.get(HEAD_KEY)) is not None:
+            head = replace(decode_record(stored.value, _Head), needs_checkpoint=True)
+            if await self._metadata.compare_and_swap(HEAD_KEY, stored.revision, encode_record(head)) is not None:
+                return
 
     async def list_blobs(self) -> list[BlobRef]:
         """Return the blobs of the present table and of its newest backup, which retention must keep."""
         async with self._backup_lock:
-            await self._count_backups()
-            key = _get_backup_key(self._backup_count - 1)
+            self._backup_count = await self._answers.count_items(BACKUP_SEQUENCE, self._backup_count)
+            key = get_item_key(BACKUP_SEQUENCE, self._backup_count - 1)
         blobs, records = await self._answers.list_chunks(key), []
         with contextlib.suppress(DataDeletedError):
             records.append(b"".join(await asyncio.gather(*map(self._blob_store.get, blobs))))
@@ -137,7 +146,7 @@ class AlarmStore:
         page, alarms = table.page_count, table.closed[:PAGE_ALARM_COUNT]
         # A restored list must have the same page.
         await self.store_backup()
-        await self._answers.put_answer(_get_page_key(page), await _encode(Change(alarms)))
+        await self._answers.put_item(PAGE_SEQUENCE, page, await _encode(Change(alarms)))
         async with self._lock:
             await self._read_head()
             if self.table.page_count == page:
@@ -147,7 +156,7 @@ class AlarmStore:
         """Return one archived page, or for None the alarms that have closed since the last."""
         if page is None:
             alarms, page = self.table.closed, self.table.page_count
-        elif (data := await self._answers.get_answer(_get_page_key(page))) is not None:
+        elif (data := await self._answers.get_item(PAGE_SEQUENCE, page)) is not None:
             alarms = _decode(data, Change).alarms
         else:
             raise NotFoundError(f"page={page} does not exist; expected the next_page of an earlier response")
@@ -181,9 +190,9 @@ class AlarmStore:
         if head is None:
             await self._create_head()
             return False
-        has_effect = bool(change.alarms or change.is_page_archived)
+        has_effect = bool(change.alarms or change.is_page_archived or head.needs_checkpoint)
         if has_effect:
-            if len(head.changes) >= MAX_CHANGE_COUNT:
+            if len(head.changes) >= MAX_CHANGE_COUNT or head.needs_checkpoint:
                 head = await self._store_checkpoint(self.table.create_checkpoint())
             head = replace(head, changes=(*head.changes, await self._blob_store.put(await _encode(change))))
         head = replace(head, progress=progress)
@@ -204,41 +213,24 @@ class AlarmStore:
         if backup is not None:
             with contextlib.suppress(DataDeletedError):
                 checkpoint, progress = (await self._load_table(backup, None)).create_checkpoint(), backup.progress
-        while not checkpoint.revision and await self._answers.list_chunks(_get_page_key(checkpoint.page_count)):
-            checkpoint.page_count += 1
+        if not checkpoint.revision:
+            checkpoint.page_count = await self._answers.count_items(PAGE_SEQUENCE)
         checkpoint.revision = checkpoint.archived_revision = max(self._read_time_us() // 1000, checkpoint.revision + 1)
         head = replace(await self._store_checkpoint(checkpoint), progress=progress)
         await self._metadata.compare_and_swap(HEAD_KEY, 0, encode_record(head))
 
     async def _find_newest_backup(self) -> _Head | None:
         """Advance `_backup_count`, and return the last backup that it passed, unless that is deleted."""
-        previous_count = self._backup_count
-        await self._count_backups()
-        if self._backup_count > previous_count:
+        count, data = await self._answers.count_items(BACKUP_SEQUENCE, self._backup_count), None
+        if count > self._backup_count:
             with contextlib.suppress(DataDeletedError):
-                data = await self._answers.get_answer(_get_backup_key(self._backup_count - 1))
-                return None if data is None else decode_record(data, _Head)
-        return None
-
-    async def _count_backups(self) -> None:
-        """The exponential search reads only the index, because earlier backups may be archived or deleted."""
-        step = 1
-        while step:
-            if await self._answers.list_chunks(_get_backup_key(self._backup_count + step - 1)):
-                self._backup_count, step = self._backup_count + step, 2 * step
-            else:
-                step //= 2
+                data = await self._answers.get_item(BACKUP_SEQUENCE, count - 1)
+        # Only after the read: if that fails, the next call must not append a head behind a backup that may be newer.
+        self._backup_count = count
+        return None if data is None else decode_record(data, _Head)
 
     async def _store_checkpoint(self, checkpoint: Checkpoint) -> _Head:
         return _Head(await self._blob_store.put(await _encode(checkpoint)), checkpoint.revision)
-
-
-def _get_backup_key(number: int) -> str:
-    return f"alarms/backup/{number}"
-
-
-def _get_page_key(page: int) -> str:
-    return f"alarms/history/{page}"
 
 
 async def _encode(record: Change | Checkpoint) -> bytes:

@@ -29,6 +29,7 @@ HEADINGS = (
     "PEERS",
 )
 
+INDEX_COPY_RETRY_DELAY_S = 0.5
 INDEX_COPY_TIMEOUT_S = 20.0
 
 
@@ -174,15 +175,25 @@ def accept_lost_entries(
     """List a shard's entries of which no copy is left and, with --confirm, give them up so that it serves again."""
     import asyncio
 
+    from gridtwin.alarms.store import AlarmStore
     from gridtwin.log import loss
     from gridtwin.log.blobs import BlobStore
     from gridtwin.log.client import ShardClient
     from gridtwin.log.lost_overrides import describe_doubtful_overrides
     from gridtwin.log.membership import fetch_membership
     from gridtwin.model.storage import load_system
-    from gridtwin.model.times import parse_time
+    from gridtwin.model.times import get_system_time_us, parse_time
     from gridtwin.runtime.config_file import load_config
     from gridtwin.versions.answers import SWEEP_INTERVAL_S, AnswerStore
+
+    async def replace_lost_blobs(cluster: Connections) -> None:
+        blobs = BlobStore(ShardClient(create_context(cluster)))
+        while True:
+            try:
+                await AlarmStore(cluster.store, blobs, get_system_time_us).request_checkpoint()
+                return await AnswerStore(cluster.store, blobs).log_missing_buckets(INDEX_COPY_RETRY_DELAY_S)
+            except UnavailableError:
+                await asyncio.sleep(INDEX_COPY_RETRY_DELAY_S)
 
     async def accept(cluster: Connections) -> None:
         membership, _ = await fetch_membership(cluster.store, cluster.config, shard)
@@ -200,9 +211,8 @@ def accept_lost_entries(
             typer.echo("\n".join(describe_doubtful_overrides(overrides, load_system(Path(cluster.config.model_path)))))
         typer.echo("The loss is accepted. Reads that need these entries fail, and say so. Enter lost overrides again.")
         typer.echo("If the shard stays incomplete, later entries are damaged too; repeat this command.")
-        answers = AnswerStore(cluster.store, BlobStore(ShardClient(create_context(cluster))))
         try:
-            await asyncio.wait_for(answers.log_missing_buckets(retry_delay_s=0.5), INDEX_COPY_TIMEOUT_S)
+            await asyncio.wait_for(replace_lost_blobs(cluster), INDEX_COPY_TIMEOUT_S)
         except TimeoutError:
             print_progress(
                 "warning: the index of answers and alarms, which `gridtwin metadata restore` needs, is not in the log "

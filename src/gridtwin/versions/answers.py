@@ -47,6 +47,9 @@ class _Bucket(msgspec.Struct):
     """A copy with the same entries is in the log. Release 0.2.0 drops the field whenever it adds an entry."""
     skipped_count: int = 0
     """Counted like entries, so that the bucket's copies outrank those that a restore from a backup has abandoned."""
+    sequence_lengths: dict[str, int] = {}
+    """For each sequence, 1 + the highest index that this bucket has stored. It outlasts the loss of a sealed run.
+    Release 0.3.0 drops the field whenever it adds an entry."""
 
     def count_entries(self) -> int:
         return self.skipped_count + len(self.recent) + sum(count for count, _ in self.sealed)
@@ -96,6 +99,40 @@ class AnswerStore:
 
     async def put_answer(self, key: str, answer: bytes) -> bytes:
         """Store `answer` unless `key` has one already. Returns the answer that `key` has from now on."""
+        return await self._put_entry(key, answer, {})
+
+    async def put_item(self, sequence: str, index: int, answer: bytes) -> bytes:
+        """Like `put_answer`, for a sequence of answers whose indexes are used in order, from 0."""
+        return await self._put_entry(get_item_key(sequence, index), answer, {sequence: index + 1})
+
+    async def get_item(self, sequence: str, index: int) -> bytes | None:
+        """Return None if `index` is unused. Raises DataDeletedError if its item has expired or is lost."""
+        if index < 0 or not await self._is_index_used(sequence, index):
+            return None
+        if (answer := await self.get_answer(get_item_key(sequence, index))) is None:
+            raise DataDeletedError(f"the item with {index=} of {sequence=} is lost")
+        return answer
+
+    async def count_items(self, sequence: str, min_count: int = 0) -> int:
+        """Count expired and lost items too. The exponential search reads no item, because those may be archived."""
+        count, step = min_count, 1
+        if not count:
+            # The search could end at a lost item of release 0.3.0, which stored no lengths.
+            for stored in (await self._metadata.list_prefix(BUCKET_PREFIX)).values():
+                count = max(count, decode_record(stored.value, _Bucket).sequence_lengths.get(sequence, 0))
+        while step:
+            if await self._is_index_used(sequence, count + step - 1):
+                count, step = count + step, 2 * step
+            else:
+                step //= 2
+        return count
+
+    async def _is_index_used(self, sequence: str, index: int) -> bool:
+        digest, bucket_key = _hash_key(get_item_key(sequence, index))
+        bucket, _ = await self._read_bucket(bucket_key)
+        return index < bucket.sequence_lengths.get(sequence, 0) or await self._find_entry(bucket, digest) is not None
+
+    async def _put_entry(self, key: str, answer: bytes, sequence_lengths: dict[str, int]) -> bytes:
         digest, bucket_key = _hash_key(key)
         starts = range(0, len(answer), CHUNK_BYTES)
         chunks = [await self._blob_store.put(answer[start : start + CHUNK_BYTES]) for start in starts]
@@ -107,6 +144,8 @@ class AnswerStore:
             if len(bucket.recent) >= MAX_RECENT_COUNT:
                 await self._seal_recent(bucket)
             bucket.recent[digest] = _Entry(hashlib.sha256(answer).digest(), chunks)
+            for sequence, length in sequence_lengths.items():
+                bucket.sequence_lengths[sequence] = max(length, bucket.sequence_lengths.get(sequence, 0))
             bucket.is_logged = False
             if new_revision := await self._metadata.compare_and_swap(bucket_key, revision, encode_record(bucket)):
                 await self._log_bucket(bucket_key, bucket, new_revision)
@@ -197,6 +236,10 @@ class AnswerStore:
             entries |= await self._read_run(blob)
             count += run_count
         bucket.sealed.append((count, await self._blob_store.put(encode_record(_Run(entries)))))
+
+
+def get_item_key(sequence: str, index: int) -> str:
+    return f"{sequence}/{index}"
 
 
 def _hash_key(key: str) -> tuple[bytes, str]:
