@@ -22,10 +22,19 @@ Of 80 card failures, 16 had a false value for over 1 s before, and 11 after.
 
 **Test.** `tests/estimation/test_input_cards.py`.
 
-**Open** (`tests/known_bugs/test_dead_busbars.py` has the first two).
+## Zeros with closed statuses
 
-- A card that reads zeros while the statuses stay closed passes as an unreported trip, if the supplying bus's load is unmetered.
+They passed as an unreported trip if the supplying bus's load was unmetered. The supply now also contradicts a flow's step to exactly 0
+without a reported opening, until that reading changes. The test is in `tests/estimation/test_input_cards.py`.
+
+## Open
+
+`tests/known_bugs/test_dead_busbars.py` has a test for each.
+
 - Instance 371006 has a false past state. The restarted gateway's bus had no flow beyond the noise, so the readings are those of a
   real de-energization. Instance 371018, once reported with it, holds before and after this fix.
-- Of the 11 cases, nine last up to 5 s, most of them with staggered scans. One with a load of 2 MW lasts 15 s, and one lasts to the end,
-  with a failover before the supplying flows were scanned.
+- With staggered scans, false values last until the card's other readings and the supply are scanned.
+- A load of 2 MW is too small for its supply to step.
+- A failover before the supplying flows are scanned loses the steps.
+- A card with under 30% of its gateway's points that fails during an outage hides the restoration. The rule of
+  [X52](bug-X52-restoration-of-reduced-load.md) would cover it, but then each unmetered load step would withhold a real outage in any substation.

@@ -4,11 +4,11 @@
 
 **Symptom.** As in X52, for a feeder that exports, with a worker's restart during the outage.
 
-The fix of X21 caused it; before, the values were unknown. That fix was kept: without it, 45 of 80 ordinary openings rejected correct sensors,
-whereas this needs a card that fails during the outage.
+The fix of X21 caused it; before, the values were unknown.
 
-**Cause,** by reading. Without the opening's steps, `_has_supply_returned` uses `switched_flow`, which has no sign.
+**Cause.** Without the opening's steps, `_has_supply_returned` uses `switched_flow`, which has no sign.
 
-**Open.** No fix has been tried. The checkpoint needs the signed flow.
+**Fix.** A step in either direction revokes the confirmation; see [X52](bug-X52-restoration-of-reduced-load.md), also for the cost.
+Storing the sign was the first plan, but a feeder can return with the opposite flow.
 
-**Test.** tests/known_bugs/test_events_after_openings.py.
+**Test.** `tests/estimation/test_input_cards.py`.

@@ -4,8 +4,15 @@
 
 **Symptom.** After generators had stopped, 19 correct sensors stayed rejected. The fix of X42 caused it; before that of X21, the case failed too.
 
-**Cause,** by reading. `_has_supply_returned` tests each step separately.
+**Cause.** `_has_supply_returned` tests each step separately.
 
-**Open.** No fix has been tried.
+**Fix.** The steps are summed, and a revocation ends if the next readings cancel it (`network/restorations.py`).
 
-**Test.** tests/known_bugs/test_events_after_openings.py.
+**Failed attempts.** The first sum lost the steps of a meter whose reading was briefly withheld, and counted twice an event that one
+scan had merged with the opening. Random scenarios showed both.
+
+**Test.** `tests/estimation/test_input_cards.py`.
+
+**Limit.** A later step cancels nothing, because a falling load would then hide a restoration. So a supply meter's error of more than
+about 3 s, or two scans, leaves the dead buses unknown.
+One random scenario with staggered 2 s scans, in which a generator stops 1 s after the opening, is newly unknown too.

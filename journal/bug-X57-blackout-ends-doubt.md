@@ -4,8 +4,17 @@
 
 **Symptom.** A doubted status became `closed, observed` once both of its buses were dead.
 
-**Cause,** by reading. `_may_be_stuck` returns False between dead buses, also for an existing doubt.
+**Cause.** `_may_be_stuck` returns False between dead buses, also for an existing doubt.
 
-**Open.** No fix has been tried.
+A second cause showed only in the original case: `_trace_drop` took a voltage of 0 that had no verdict yet for a live bus, which
+ended the doubt.
 
-**Test.** tests/known_bugs/test_events_after_openings.py.
+**Fix.** Between dead buses, a doubt continues if flows have shown the branch open or if it precedes the loss of supply. A live bus
+needs a live voltage.
+
+**Test.** `tests/estimation/test_ended_flows.py`.
+
+**Cost.** Correct breakers behind a trip with stuck statuses can stay unknown during the outage.
+
+**Open** (`tests/known_bugs/test_events_after_openings.py`). If neither the branch's flow nor its buses' loads are metered, no flow
+ends. Only the search doubts the status, and it has no reason to once both buses are dead.

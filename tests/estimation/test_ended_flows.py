@@ -152,3 +152,31 @@ def test_a_gateway_stays_trusted_if_other_gateways_show_where_the_flow_has_moved
     timeline.advance(4.1)
     timeline.switch_branch(7, False, (0,))
     assert timeline.advance(7).buses["label"][timeline.find_bus(5), 0] == Label.OBSERVED
+
+
+@pytest.mark.parametrize("area_count", [1, 4])
+@pytest.mark.parametrize("delay_s", [2, 6])
+def test_later_opening_nearby_ends_no_doubt_about_a_refuted_status(delay_s, area_count):
+    timeline = create_loop_timeline([(1, 2), (2, 4), (2, 4), (4, 3)], area_count)
+    timeline.freeze_sensors("cb2from", "cb2to")
+    timeline.switch_branch(2, False)
+    state = timeline.advance(delay_s)
+    assert not timeline.list_errors(timeline.time_s, state)
+    timeline.switch_branch(4, False)
+    state = timeline.advance(10)
+    assert not timeline.list_errors(timeline.time_s, state)
+
+
+@pytest.mark.parametrize("area_count", [1, 10])
+@pytest.mark.parametrize("delay_s", [4, 16])
+@pytest.mark.parametrize("stuck_ids", [("cb10from", "cb10to"), ("cb10to",)], ids=str)
+def test_deenergization_ends_no_doubt_about_a_refuted_status(stuck_ids, delay_s, area_count):
+    timeline = Timeline(create_ring_system(area_count))
+    timeline.advance(4)
+    timeline.freeze_sensors(*stuck_ids)
+    timeline.switch_branch(10, False)
+    state = timeline.advance(delay_s)
+    assert not timeline.list_errors(timeline.time_s, state)
+    timeline.switch_branch(9, False)
+    state = timeline.advance(7)
+    assert not timeline.list_errors(timeline.time_s, state)

@@ -1,10 +1,12 @@
 """A part of a gateway's points fails."""
 
+import numpy as np
 import pytest
 
 from gridtwin.model.sensors import Position
+from gridtwin.model.state import Label
 from tests.estimation.test_dead_buses import assert_opening_is_observed
-from tests.estimation.timeline import GENERATORS, Timeline, create_ring_system, import_tables, list_flow_sensors
+from tests.estimation.timeline import GENERATORS, LOADS, Timeline, create_ring_system, import_tables, list_flow_sensors
 
 
 def fail_input_card(timeline, gateway_bus_id=8, delay_s=4):
@@ -111,13 +113,36 @@ def test_input_card_that_fails_during_an_outage_hides_no_restoration(outage_s, h
     assert not timeline.list_errors(timeline.time_s, state)
 
 
-@pytest.mark.parametrize(("omitted", "change_mw"), [((), 20), (("p8", "q8"), 5), (("p8", "q8"), -12)], ids=str)
-def test_load_step_that_is_unlike_a_restoration_leaves_an_opening_observed(omitted, change_mw):
-    timeline = create_substation_timeline(omitted)
+@pytest.mark.parametrize("change_mw", [20, 5, -12])
+def test_load_step_that_is_unlike_a_restoration_leaves_an_opening_observed(change_mw):
+    timeline = create_substation_timeline(omitted=())
     timeline.switch_branch(10, False)
     timeline.advance(3)
     timeline.change_load(8, change_mw)
     assert_opening_is_observed(timeline, timeline.advance(4), 10)
+
+
+@pytest.mark.parametrize("change_mw", [20, 5, -12])
+def test_unmetered_load_step_withholds_only_what_a_hidden_restoration_would_change(monkeypatch, change_mw):
+    """Both timelines have the same readings within 1 sigma, but bus 9 is live in only one."""
+    monkeypatch.setitem(LOADS, 9, (20, 0))
+    stepped, restored = timelines = create_substation_timeline(), create_substation_timeline()
+    for timeline in timelines:
+        timeline.switch_branch(10, False)
+        fail_input_card(timeline)
+    stepped.filters.clear()
+    stepped.change_load(8, change_mw)
+    restored.change_load(9, change_mw - 20)
+    restored.switch_branch(10, True)
+    for timeline in timelines:
+        timeline.scan_sensors()
+        state = timeline.advance(4)
+        assert timeline.list_errors(timeline.time_s, state) == timeline.list_rejected_sensors(state) == []
+        assert timeline.system.grid.buses.id[state.energized["label"] == Label.UNKNOWN].tolist() == [9]
+        assert np.count_nonzero(state.breakers["label"] != Label.OBSERVED) == 2
+    for first, second in zip(stepped.readings, restored.readings, strict=True):
+        sigmas = np.nan_to_num(stepped.system.sensors.sigma[first.sensor_index])
+        assert (np.abs(first.value - second.value) <= sigmas).all()
 
 
 def test_input_card_that_fails_just_after_a_failover_deenergizes_no_bus():
@@ -139,3 +164,69 @@ def test_failed_card_hides_no_restoration_while_a_supply_meter_is_absent():
     timeline.due_times_s[timeline.sensor_ids == "p9to"] = float("inf")
     state = timeline.advance(7)
     assert not timeline.list_errors(timeline.time_s, state)
+
+
+def test_failed_card_hides_no_restoration_of_a_reduced_load():
+    timeline = create_substation_timeline()
+    timeline.switch_branch(10, False)
+    fail_input_card(timeline)
+    timeline.change_load(9, -11)
+    timeline.switch_branch(10, True)
+    state = timeline.advance(7)
+    assert not timeline.list_errors(timeline.time_s, state)
+
+
+def test_failed_card_hides_no_restoration_of_an_export_after_a_failover():
+    timeline = create_substation_timeline()
+    timeline.change_load(9, -65)
+    timeline.advance(6)
+    timeline.switch_branch(10, False)
+    fail_input_card(timeline)
+    timeline.move_areas()
+    timeline.advance(3)
+    timeline.switch_branch(10, True)
+    state = timeline.advance(7)
+    assert not timeline.list_errors(timeline.time_s, state)
+
+
+def test_brief_error_of_a_supply_meter_leaves_an_opening_observed():
+    timeline = create_substation_timeline()
+    timeline.switch_branch(10, False)
+    timeline.advance(15)
+    timeline.filters["p9to"] = lambda value: value - 24
+    timeline.advance(1.5)
+    timeline.filters.clear()
+    assert_opening_is_observed(timeline, timeline.advance(16), 10)
+
+
+def test_later_fall_of_a_load_does_not_cancel_a_hidden_restoration():
+    timeline = create_substation_timeline()
+    timeline.switch_branch(10, False)
+    fail_input_card(timeline)
+    timeline.change_load(9, -11)
+    timeline.switch_branch(10, True)
+    timeline.advance(5)
+    timeline.change_load(8, -9)
+    state = timeline.advance(3)
+    assert not timeline.list_errors(timeline.time_s, state)
+
+
+def test_a_failed_analog_card_deenergizes_no_bus():
+    timeline = Timeline(create_ring_system(substation=(3, 7, 8, 9), omitted=("p8", "q8", "p10to", "q10to")))
+    timeline.advance(4)
+    timeline.filters |= dict.fromkeys(["v9", "p9", "q9", *list_flow_sensors(10)], lambda _: 0.0)
+    for duration_s in (16, 3):
+        timeline.advance(duration_s)
+        timeline.move_areas()
+    assert not timeline.list_lasting_errors()
+
+
+@pytest.mark.parametrize("area_count", [1, 10])
+def test_false_opening_of_a_branchs_only_status_gives_no_lasting_zero_flow(area_count):
+    omitted = ["p8", "q8", "p9", "q9", "cb10to", *list_flow_sensors(10)]
+    timeline = Timeline(create_ring_system(area_count, omitted=omitted))
+    timeline.advance(4)
+    timeline.filters["cb10from"] = lambda _: Position.OPEN
+    timeline.scan_gateway(8)
+    state = timeline.advance(8)
+    assert timeline.list_errors(timeline.time_s, state) == timeline.list_lasting_errors() == []

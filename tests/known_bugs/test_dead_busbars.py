@@ -1,9 +1,10 @@
 """Open bugs where readings are exactly zero."""
 
+import numpy as np
 import pytest
 
-from gridtwin.model.sensors import Position
 from tests.estimation.test_dead_buses import assert_opening_is_observed, open_inside_substation
+from tests.estimation.test_input_cards import fail_input_card
 from tests.estimation.timeline import LOADS, TRANSFORMER_ID, Timeline, create_ring_system, list_flow_sensors
 from tests.known_bugs.test_field_faults import mark_open_bug, replay_seed
 
@@ -24,27 +25,54 @@ def test_opening_an_unloaded_line_inside_a_substation_is_no_failed_gateway(monke
     assert_opening_is_observed(timeline, timeline.advance(8), 11)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="X31: zeros with closed statuses pass as an unreported trip")
-def test_a_failed_analog_card_deenergizes_no_bus():
-    timeline = Timeline(create_ring_system(substation=(3, 7, 8, 9), omitted=("p8", "q8", "p10to", "q10to")))
-    timeline.advance(4)
-    timeline.filters |= dict.fromkeys(["v9", "p9", "q9", *list_flow_sensors(10)], lambda _: 0.0)
-    timeline.advance(7)
-    assert not timeline.list_lasting_errors()
-
-
 @mark_open_bug("X31: a restarted gateway at a bus without any flow reads as a real de-energization does")
 async def test_a_restart_at_an_idle_bus_gives_no_false_past_state():
     result = await replay_seed(371006, faults=["reboot_zeros_and_open", "reboot_zeros"], fault_counts=[1])
     assert "past_state" not in result.list_failures(), result.examples
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="X46: a disputed opening still fixes the flow at 0")
-def test_false_opening_of_a_branchs_only_status_gives_no_lasting_zero_flow():
-    omitted = ["p8", "q8", "p9", "q9", "cb10to", *list_flow_sensors(10)]
-    timeline = Timeline(create_ring_system(omitted=omitted))
+def create_large_substation_timeline(**options):
+    """The card of bus 9 has under 30% of its gateway's readings."""
+    return Timeline(create_ring_system(substation=(3, 7, 8, 9), omitted=("p8", "q8", "p10to", "q10to"), **options))
+
+
+@mark_open_bug("X31: the supply contradicts no opening that interrupts under 20 sigma")
+def test_failed_card_of_a_small_load_deenergizes_no_bus():
+    timeline = create_large_substation_timeline()
+    timeline.change_load(9, -18)
+    fail_input_card(timeline, 3)
+    state = timeline.advance(7)
+    assert not timeline.list_errors(timeline.time_s, state)
+
+
+@mark_open_bug("X31: a card's zeros are believed until the supply is scanned")
+def test_failed_card_deenergizes_no_bus_before_the_supply_is_scanned():
+    timeline = create_large_substation_timeline(scanned_buses=[3, 7, 8, 9], scan_period_s=4)
+    timeline.advance(0.5)
+    timeline.due_times_s[:] = np.random.default_rng(2).uniform(0.5, 4, len(timeline.due_times_s))
+    fail_input_card(timeline, 9, delay_s=8)
+    timeline.due_times_s[np.isin(timeline.sensor_ids, ["cb10from", "cb10to"])] = 0
+    timeline.advance(8)
+    assert not timeline.list_lasting_errors()
+
+
+@mark_open_bug("X31: a failover loses the steps that the supply would contradict")
+def test_failed_card_deenergizes_no_bus_after_a_failover_before_the_supply_is_scanned():
+    timeline = create_large_substation_timeline(scanned_buses=[3, 7, 8], scan_period_s=4)
+    fail_input_card(timeline, 9, delay_s=4.5)
+    timeline.due_times_s[np.isin(timeline.sensor_ids, list(timeline.filters))] = 0
+    timeline.advance(1)
+    timeline.move_areas()
+    state = timeline.advance(10)
+    assert not timeline.list_errors(timeline.time_s, state)
+
+
+@mark_open_bug("X31: a card with few of its gateway's points hides a restoration")
+def test_failed_card_with_few_points_hides_no_restoration():
+    timeline = create_large_substation_timeline()
     timeline.advance(4)
-    timeline.filters["cb10from"] = lambda _: Position.OPEN
-    timeline.scan_gateway(8)
-    state = timeline.advance(8)
+    timeline.switch_branch(10, False)
+    fail_input_card(timeline, 3)
+    timeline.switch_branch(10, True)
+    state = timeline.advance(7)
     assert not timeline.list_errors(timeline.time_s, state)

@@ -1,5 +1,6 @@
 """One area's part of an attempt, from its frame to its labelled state."""
 
+from dataclasses import replace
 from functools import cached_property
 
 import numpy as np
@@ -23,7 +24,17 @@ from gridtwin.estimation.measurements.frames import normalize_frame
 from gridtwin.estimation.measurements.inferred_flows import record_inferred_flows
 from gridtwin.estimation.measurements.setting_changes import SettingChanges
 from gridtwin.estimation.measurements.settings import ReportedSettings
-from gridtwin.estimation.network import breakers, cuts, islands, layout, physics, reports, supply_steps, ties
+from gridtwin.estimation.network import (
+    breakers,
+    cuts,
+    islands,
+    layout,
+    physics,
+    reports,
+    restorations,
+    supply_steps,
+    ties,
+)
 from gridtwin.estimation.network.layout import Structure
 from gridtwin.estimation.network.operations import OperationHistory
 from gridtwin.estimation.network.snapshot import TableSnapshot
@@ -246,6 +257,10 @@ class Area:
             tables, self._quantity_map, frame.quantities, frame.gateway_age_us, as_of_us
         )
         has_returned |= has_revoked_step and self.explainer.conclusion is not None
+        has_new_verdict, has_revoked_opening = restorations.revoke_confirmations(tables, as_of_us)
+        if has_revoked_opening:
+            frame = replace(frame, quantities=frame.quantities.copy())
+            restorations.remove_unconfirmed_zeros(tables, self._quantity_map, frame.quantities)
         times_us = as_of_us, min(switching_age_us, step_age_us), elapsed_us
         is_surprising = readings.load_quantities(
             tables, self._quantity_map, frame.quantities, frame.gateway_age_us, times_us
@@ -254,7 +269,8 @@ class Area:
             expire_silent_gateways(tables, frame.gateway_age_us)
         self._operations.restore_change_ages(as_of_us)
         reports.void_doubted_reports(tables, frame.breakers, as_of_us, self._is_cold)
-        if supply_steps.update_opening_verdicts(tables, as_of_us):  # They only decide whether exact zeros count.
+        has_new_verdict |= supply_steps.update_opening_verdicts(tables, as_of_us)
+        if has_new_verdict:  # Verdicts only decide whether exact zeros count.
             has_returned |= bool((tables.facts["flags"] & QuantityFlag.ZERO).any())
         cuts.void_possible_cuts(tables, tie_table, self._is_cold)
         steps.discount_hidden_steps(tables, tie_table, max(elapsed_us, 0))
@@ -451,10 +467,10 @@ class Area:
         self._is_estimated = not self._has_failed
 
     def apply_topology(
-        self, island_table: RecordArray, tie_table: RecordArray, slot_accepted: RecordArray, base: FloatArray
+        self, island_table: RecordArray, tie_table: RecordArray, slots: ties.SlotDecisions, base: FloatArray
     ) -> None:
         tables = self.tables
-        is_undecided, is_woken = ties.apply_islands(tables, island_table, self.components, tie_table, slot_accepted)
+        is_undecided, is_woken = ties.apply_islands(tables, island_table, self.components, tie_table, slots)
         if is_undecided:
             self.explainer.request_search(Urgency.PROMPT)
         if is_woken:
@@ -685,6 +701,7 @@ class Area:
         deadbands.cover_shared_lag(tables, structure, self._quantity_map, self._deadbands, self._external_deadband)
         islands.exclude_stopped_sources(tables, self.components, np.zeros((0, 2), np.int64), 0)
         self._operations.load_fault_kernels(self._frame.quantities)
+        restorations.remove_unconfirmed_zeros(tables, self._quantity_map, self._frame.quantities.copy())
         relaxation.relax_unmeasured_branches(tables, np.zeros(self._gateway_count, np.bool_))
         critical.add_critical_errors(tables, structure, np.zeros(len(tables.rows)))
         critical.mark_dependent_rows(tables, structure, np.zeros(len(tables.rows)))

@@ -18,7 +18,13 @@ from gridtwin.estimation.measurements.setting_changes import CHANGE_HISTORY_DTYP
 from gridtwin.estimation.network.layout import CLOSED, OPEN, UNREPORTED, Tables
 from gridtwin.estimation.network.operations import OperationHistory
 from gridtwin.estimation.network.reports import DOUBTED_DROP_MEMORY_US, has_dropped
-from gridtwin.estimation.network.supply_steps import UNTESTED, get_opening_verdict
+from gridtwin.estimation.network.supply_steps import (
+    CONFIRMED,
+    REVOKED,
+    UNTESTED,
+    get_opening_verdict,
+    set_opening_verdict,
+)
 from gridtwin.estimation.parameters import MAX_CONFIRMATION_DELAY_US, STEP_MEMORY_US
 from gridtwin.model.catalog import get_sensor_keys, list_element_keys
 from gridtwin.model.sensors import SensorKind
@@ -188,6 +194,9 @@ class CheckpointCodec:
             records = _create_records(_BREAKER_DTYPE, keys.breakers[rows], operations.breakers[rows], tables.ends[ends])
             records["plausible"] = tables.branches["plausible"][ends // 2]
             records["assumed_far_report"] = tables.ends["assumed_report"][ends ^ 1]
+            for row in np.flatnonzero(tables.branches["has_pending_supply_step"][ends // 2]):
+                if get_opening_verdict(records[row]) == CONFIRMED:  # No record has that step.
+                    set_opening_verdict(records[row], REVOKED)
             parts[0] = records.tobytes()
         has_slack = tables.buses["had_slack"][: tables.own_count]
         rates = tables.buses["island_rate"][: tables.own_count][

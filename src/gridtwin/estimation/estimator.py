@@ -367,6 +367,5 @@ class Estimator:
         resolve_islands(components, *ties, islands)
         self._base[boundary.slot_variable, 0] = tie_table["angle"] + islands["rotation"][slot_component]
         self._base[boundary.slot_variable, 1] = tie_table["magnitude"]
-        return lambda area: area.apply_topology(
-            islands[starts[area.index] :], tie_table, self._slot_accepted, self._base
-        )
+        slots = self._slot_accepted, islands["sourceless_age_us"][slot_component]
+        return lambda area: area.apply_topology(islands[starts[area.index] :], tie_table, slots, self._base)

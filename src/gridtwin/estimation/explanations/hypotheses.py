@@ -127,7 +127,7 @@ class Hypotheses:
         has_zero_voltage = np.isin(
             np.arange(len(counts)), voltages["gateway"][voltages["is_zero"] & np.isfinite(voltages["variance"])]
         )
-        has_failed = (zero_counts >= np.where(has_zero_voltage, 0.3, 1.0) * counts) & (
+        has_failed = (zero_counts >= np.where(has_zero_voltage, parameters.MIN_ZERO_SHARE, 1.0) * counts) & (
             zero_counts >= parameters.MIN_ZERO_COUNT
         )
         # One input card may have a small share of the readings.

@@ -111,6 +111,13 @@ def is_unreported(ends: RecordArray, index: int) -> bool:
 
 
 @compile_helper
+def has_two_sources(first: RecordArray, second: RecordArray) -> bool:
+    """Return whether two gateways report the same position for the ends of a branch."""
+    has_two_gateways = first["is_own"] != second["is_own"] or first["gateway"] != second["gateway"]
+    return bool(has_two_gateways and first["report"] == second["report"])
+
+
+@compile_helper
 def get_measured_flow(tables: Tables, index: int) -> Flow:
     end, first_row = tables.ends[index], 2 * (tables.flow_start + index)
     p, q = tables.rows[first_row], tables.rows[first_row + 1]

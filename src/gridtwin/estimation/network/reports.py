@@ -17,13 +17,20 @@ from gridtwin.estimation.compilation import (
     widen_integer,
 )
 from gridtwin.estimation.measurements.inferred_flows import TIE_DROP_MEMORY_US
-from gridtwin.estimation.measurements.readings import is_determined, is_rejected, is_significant, is_usable
+from gridtwin.estimation.measurements.readings import (
+    MIN_VOLTAGE_PU,
+    is_determined,
+    is_rejected,
+    is_significant,
+    is_usable,
+)
 from gridtwin.estimation.network.breakers import (
     Flow,
     check_flows,
     get_estimated_flow,
     get_evidence_age,
     get_measured_flow,
+    has_two_sources,
     is_refuted,
 )
 from gridtwin.estimation.network.layout import (
@@ -59,7 +66,7 @@ from gridtwin.model.sensors import MAX_READING_AGE_US, MAX_SCAN_PERIOD_S
 DOUBTED_DROP_MEMORY_US = round(1e6 * MAX_SCAN_PERIOD_S) + STEP_MEMORY_US
 """For this long after a flow has ended, the next scan of a voltage can show that an injection has stopped."""
 _SCANNED = int(QuantityFlag.SCANNED)
-_REACHES_LATER_FLOW, _REACHES_OTHER_BUS = 1, 2
+_REACHES_LATER_FLOW, _REACHES_OTHER_BUS, _REACHES_LATER_OPENING = 1, 2, 4
 """They accompany the TIE_DROP_FLAGS of `_trace_drop`, within one area."""
 _OUTDATED = int(Evidence.EXPIRED), int(Evidence.SEQUENCE_GAP)
 
@@ -143,13 +150,38 @@ def _has_inferred_flow(tables: Tables, index: int) -> bool:
 
 
 @compile_helper
+def _has_dropped_later(tables: Tables, index: int, time_us: int) -> bool:
+    """Return whether the flow of branch `index` has ended, but was still measured after `time_us`."""
+    for end_index in (2 * index, 2 * index + 1):
+        fact = tables.facts[2 * (tables.flow_start + end_index)]
+        if has_dropped(tables, end_index, time_us) and _get_earliest_step_time(fact) > time_us:
+            return True
+    return False
+
+
+@compile_helper
+def _has_opened_later(ends: RecordArray, index: int, time_us: int, scan_delay_us: int) -> bool:
+    """Return whether branch `index` has opened, but its statuses show that it was still closed after `time_us`.
+
+    `scan_delay_us` is assumed for a status whose previous report another worker has seen.
+    """
+    first, second, has_opened = ends[2 * index], ends[2 * index + 1], False
+    for end, far_end in ((first, second), (second, first)):
+        if end.opened_at_us > 0 and (end.is_own or far_end.opened_at_us == 0):
+            if (end.closed_until_us or end.opened_at_us - scan_delay_us) <= time_us + EVENT_SPREAD_US:
+                return False
+            has_opened = True
+    return has_opened
+
+
+@compile_helper
 def _may_have_taken_flow(tables: Tables, index: int, dropped_index: int, dropped_at_us: int) -> bool:
     """Return whether the flow of branch `dropped_index` may have moved to branch `index`, which `_is_idle`."""
+    if _has_dropped_later(tables, index, dropped_at_us):
+        return True
     has_evidence = False
     for end_index in (2 * index, 2 * index + 1):
         fact = tables.facts[2 * (tables.flow_start + end_index)]
-        if has_dropped(tables, end_index, dropped_at_us) and _get_earliest_step_time(fact) > dropped_at_us:
-            return True
         has_evidence |= fact.is_present and not is_refuted(fact.value, fact.variance, 0.0)
     # The inferred flows of parallel branches follow a measured one, whichever of them is open.
     return not has_evidence or _has_inferred_flow(tables, index) > _has_inferred_flow(tables, dropped_index)
@@ -164,7 +196,9 @@ def _trace_drop(tables: Tables, index: int, bus_index: int, as_of_us: int) -> in
     if has_dropped(tables, index ^ 1, since_us):
         dropped_at_us = min(dropped_at_us, tables.facts[2 * (tables.flow_start + (index ^ 1))].step_time_us)
     is_reached, is_growing, flags = np.zeros(len(tables.buses), np.bool_), True, TIE_REACHES_NO_FLOW
-    is_reached[bus_index] = True
+    is_reached[bus_index], is_doubted = True, ends[index].is_doubted or ends[index ^ 1].is_doubted
+    is_inferred_open = ends[index].is_inferred_open or ends[index ^ 1].is_inferred_open
+    scan_delay_us = 0 if is_inferred_open else MAX_READING_AGE_US
     while is_growing:
         is_growing = False
         for other in range(len(ends)):
@@ -172,10 +206,16 @@ def _trace_drop(tables: Tables, index: int, bus_index: int, as_of_us: int) -> in
             if not is_reached[end.bus]:
                 continue
             is_newer = as_of_us - voltage.age_us > dropped_at_us + EVENT_SPREAD_US
-            flags |= TIE_REACHES_LIVE_BUS * (tables.buses[end.bus].is_source or (is_usable(voltage) and is_newer))
+            is_live = is_usable(voltage) and voltage.measured > MIN_VOLTAGE_PU  # The verdict is the previous frame's.
+            flags |= TIE_REACHES_LIVE_BUS * (tables.buses[end.bus].is_source or (is_live and is_newer))
             if other // 2 == index // 2:
                 continue
-            if max(end.opened_at_us, far_end.opened_at_us, _get_closing_time(ends, other, as_of_us)) > since_us:
+            closed_at_us = _get_closing_time(ends, other, as_of_us)
+            closed_at_us *= not (is_doubted and is_inferred_open and closed_at_us > dropped_at_us + EVENT_SPREAD_US)
+            if is_doubted and _has_opened_later(ends, other // 2, dropped_at_us, scan_delay_us):
+                flags |= _REACHES_LATER_OPENING
+                flags &= ~(TIE_REACHES_NO_FLOW * _may_have_taken_flow(tables, other // 2, index // 2, dropped_at_us))
+            elif max(end.opened_at_us, far_end.opened_at_us, closed_at_us) > since_us:
                 return TIE_REACHES_OPERATION
             if OPEN not in (end.report, far_end.report):
                 is_idle, remote = _is_idle(tables, other // 2), other ^ 1 if end.is_own else other
@@ -188,6 +228,8 @@ def _trace_drop(tables: Tables, index: int, bus_index: int, as_of_us: int) -> in
                     beyond = widen_integer(ends[remote].drop_flags) * (
                         is_idle and has_dropped(tables, remote, since_us)
                     )
+                    is_unrelated = is_doubted and _has_dropped_later(tables, other // 2, dropped_at_us)
+                    beyond = _REACHES_LATER_OPENING if is_unrelated and beyond & TIE_REACHES_OPERATION else beyond
                 flags = (flags | beyond) & ~TIE_REACHES_NO_FLOW | flags & beyond
                 is_later = tables.facts[2 * (tables.flow_start + other)].time_us >= dropped_at_us
                 flags |= _REACHES_LATER_FLOW * (
@@ -197,7 +239,6 @@ def _trace_drop(tables: Tables, index: int, bus_index: int, as_of_us: int) -> in
                 is_reached[far_end.bus] |= is_idle
     # With a second path, a live bus without an injection does not refute an opening that flows have shown.
     has_second_path = is_reached[other_bus] or flags & _REACHES_OTHER_BUS != 0
-    is_inferred_open = ends[index].is_inferred_open or ends[index ^ 1].is_inferred_open
     return flags & ~TIE_REACHES_NO_FLOW if is_inferred_open and has_second_path else flags
 
 
@@ -239,12 +280,15 @@ def _has_operated(tables: Tables, index: int) -> bool:
 def _may_be_stuck(tables: Tables, index: int, as_of_us: int) -> bool:
     """Return whether end `index`, which is doubted or reports closed, may have missed the opening of its branch."""
     end, far_end, buses = tables.ends[index], tables.ends[index ^ 1], tables.buses
-    if buses[end.bus].energization == buses[end.far_bus].energization == DEAD:
-        return False  # Nothing trips there, and crews operate one end at a time.
+    # Nothing trips between dead buses, and crews operate one end at a time. Only an earlier doubt continues there.
+    is_dead = buses[end.bus].energization == buses[end.far_bus].energization == DEAD
+    if is_dead and not end.is_doubted:
+        return False
     if far_end.report == OPEN:
         is_standing = end.is_doubted and as_of_us - far_end.opened_at_us > MAX_CONFIRMATION_DELAY_US
-        return bool(is_standing or far_end.change_age_us < min(end.change_age_us, as_of_us - end.confirmed_at_us))
-    if far_end.report == UNREPORTED and _has_opened_unreported(tables.branches[index // 2], far_end):
+        is_new = far_end.change_age_us < min(end.change_age_us, as_of_us - end.confirmed_at_us)
+        return bool(is_standing or (is_new and not is_dead))
+    if not is_dead and far_end.report == UNREPORTED and _has_opened_unreported(tables.branches[index // 2], far_end):
         return True
     since_us = max(as_of_us - STEP_MEMORY_US, end.confirmed_at_us, _get_closing_time(tables.ends, index, as_of_us))
     is_recent = has_dropped(tables, index, since_us) or has_dropped(tables, index ^ 1, since_us)
@@ -258,6 +302,8 @@ def _may_be_stuck(tables: Tables, index: int, as_of_us: int) -> bool:
     far_flags = _trace_drop(tables, near, widen_integer(end.far_bus), as_of_us)
     if not is_recent:  # No operation is reported this late, but a voltage may be.
         return not (_has_injection_ended(flags) or _has_injection_ended(far_flags) or _has_injection_ended(tie_flags))
+    if is_dead and not end.is_inferred_open and (flags | far_flags) & _REACHES_LATER_OPENING == 0:
+        return False
     end.is_between_flows = flags & far_flags & _REACHES_LATER_FLOW != 0 and flags & _REACHES_OTHER_BUS == 0
     return not (_is_drop_explained(flags) or _is_drop_explained(far_flags) or _is_drop_explained(tie_flags))
 
@@ -291,6 +337,7 @@ def void_doubted_reports(tables: Tables, breakers: RecordArray, as_of_us: int, i
     for end in ends:
         if end.report == CLOSED:
             end.opened_at_us, end.has_been_closed = 0, True
+            end.closed_until_us = as_of_us - breakers[end.breaker].evidence_age_us if end.breaker >= 0 else 0
         elif end.report == UNREPORTED and end.breaker >= 0 and breakers[end.breaker].sensor_position == OPEN:
             end.opened_at_us = max(end.opened_at_us, 1)  # An expired report.
         elif end.report == UNREPORTED and end.breaker >= 0 and breakers[end.breaker].evidence in _OUTDATED:
@@ -349,13 +396,6 @@ def check_doubted_reports(tables: Tables, structure: Structure, as_of_us: int) -
 
 
 @compile_helper
-def _has_two_sources(first: RecordArray, second: RecordArray) -> bool:
-    """Return whether two gateways report the same position for the ends of a branch."""
-    has_two_gateways = first["is_own"] != second["is_own"] or first["gateway"] != second["gateway"]
-    return bool(has_two_gateways and first["report"] == second["report"])
-
-
-@compile_helper
 def _shows_opening(tables: Tables, flow: Flow) -> bool:
     return flow[2] < (CONFIRMATION_SIGMAS * tables.typical_sigma) ** 2 and not is_refuted(flow[0], flow[2], 0.0)
 
@@ -385,7 +425,7 @@ def _test_opening(tables: Tables, index: int) -> tuple[bool, bool]:
         return False, False
     # A meter would have had to fail at the moment of the opening. No explanation's cost includes that coincidence.
     is_pending = change_age_us < NO_AGE_US or tables.branches[index].is_unconfirmed
-    if is_pending and not _has_two_sources(first, second) and _has_rejected_flow(tables, index, change_age_us):
+    if is_pending and not has_two_sources(first, second) and _has_rejected_flow(tables, index, change_age_us):
         return True, True
     if change_age_us == NO_AGE_US and not is_disputed:
         return False, False
@@ -395,14 +435,14 @@ def _test_opening(tables: Tables, index: int) -> tuple[bool, bool]:
         if row.reading_weight == 0:
             continue
         # An alignment has widened an older reading for this very opening, which one gateway's report cannot justify.
-        fact, is_corroborated = tables.facts[row_index], _has_two_sources(first, second)
+        fact, is_corroborated = tables.facts[row_index], has_two_sources(first, second)
         is_large = is_refuted(row.measured, past.variance, 0.0)
         is_large |= is_refuted(fact.value, fact.variance, 0.0) and not is_corroborated
         # A newer reading that shows a flow must leave a residual, so that a search decides.
         if (past.oldest_age_us + EVENT_SPREAD_US if is_large else row.age_us) <= change_age_us:
             return False, False
         is_measured, is_loaded = True, is_loaded or is_large
-    if is_measured or _has_two_sources(first, second):
+    if is_measured or has_two_sources(first, second):
         return is_loaded, is_loaded
     sent, received = get_estimated_flow(tables, 2 * index), get_estimated_flow(tables, 2 * index + 1)
     if DEAD in (sent[4], received[4]):
@@ -416,7 +456,26 @@ def _test_opening(tables: Tables, index: int) -> tuple[bool, bool]:
     return True, is_disputed or min(sent[2], received[2]) < math.inf
 
 
-@compile_entry
+@compile_allocating_helper
+def _isolates_live_bus(tables: Tables, index: int, change_age_us: int) -> bool:
+    """Return whether the reports leave end `index`'s bus without a source or a tie, but a later voltage is live."""
+    ends, is_reached, is_growing, is_live = tables.ends, np.zeros(len(tables.buses), np.bool_), True, False
+    is_reached[ends[index].bus] = True
+    while is_growing:
+        is_growing = False
+        for other in range(len(ends)):
+            end, voltage = ends[other], tables.rows[2 * ends[other].bus + 1]
+            if not is_reached[end.bus]:
+                continue
+            if not end.is_own or tables.buses[end.bus].is_source:
+                return False
+            is_live |= is_usable(voltage) and voltage.age_us < change_age_us - EVENT_SPREAD_US
+            if OPEN not in (end.report, ends[other ^ 1].report) and not is_reached[end.far_bus]:
+                is_reached[end.far_bus] = is_growing = True
+    return is_live
+
+
+@compile_allocating
 def mark_unconfirmed_openings(tables: Tables, is_live: bool) -> None:
     """Free the flows of each branch whose opening no reading confirms.
 
@@ -428,4 +487,8 @@ def mark_unconfirmed_openings(tables: Tables, is_live: bool) -> None:
         change_age_us = min(tables.ends[2 * index].change_age_us, tables.ends[2 * index + 1].change_age_us)
         first, second = tables.ends[2 * index], tables.ends[2 * index + 1]
         is_late = is_checkable and change_age_us > MAX_CONFIRMATION_DELAY_US
-        branch.is_overdue = branch.is_unconfirmed and (is_late or not is_live) and not _has_two_sources(first, second)
+        for end_index in (2 * index, 2 * index + 1):
+            is_late = is_late or (branch.is_unconfirmed and _isolates_live_bus(tables, end_index, change_age_us))
+        branch.is_overdue = branch.is_unconfirmed and (is_late or not is_live) and not has_two_sources(first, second)
+        if branch.may_have_reclosed:
+            branch.is_unconfirmed = branch.is_overdue = True

@@ -18,19 +18,37 @@ from gridtwin.estimation.parameters import (
 from gridtwin.model.frame import QuantityFlag
 from gridtwin.model.sensors import MAX_READING_AGE_US
 
-CONTRADICTED, UNTESTED, CONFIRMED = -1, 0, 1
+CONTRADICTED, UNTESTED, CONFIRMED, REVOKED = -1, 0, 1, 2
 STEP_TOLERANCE = 0.25
 """Of the interrupted flow. It allows for losses, and for changes that are too small to count as steps."""
-MIN_RETURNED_SHARE = 0.5
-"""Of the interrupted flow. A larger rise of the supply is nearer to a reclosed branch than to an open one."""
+_CONTRADICTED_DROP = -1
+"""The `confirmed_at_us` of an end that reports no opening, but whose flow's step to exactly 0 is CONTRADICTED."""
 _ZERO, _ON_CHANGE, _SCANNED = int(QuantityFlag.ZERO), int(QuantityFlag.ON_CHANGE), int(QuantityFlag.SCANNED)
 
 
 @compile_helper
 def get_opening_verdict(end: RecordArray) -> int:
+    if 0 < end["confirmed_at_us"] == end["opened_at_us"] - 1:
+        return REVOKED
+    if end["confirmed_at_us"] == _CONTRADICTED_DROP:
+        return CONTRADICTED
     if not 0 < end["opened_at_us"] == abs(end["confirmed_at_us"]):
         return UNTESTED
     return CONFIRMED if end["confirmed_at_us"] > 0 else CONTRADICTED
+
+
+@compile_helper
+def set_opening_verdict(end: RecordArray, verdict: int) -> None:
+    """Encode `verdict` relative to `opened_at_us`, so that checkpoints store it and it ends with that opening."""
+    end["confirmed_at_us"] = end["opened_at_us"] - 1 if verdict == REVOKED else verdict * end["opened_at_us"]
+
+
+@compile_helper
+def get_reading_time(tables: Tables, row_index: int) -> int:
+    """Return the time up to which the reading of `row_index` shows every step."""
+    fact, gateway = tables.facts[row_index], tables.history[row_index].gateway
+    is_continuous = fact.is_present and fact.flags & _ON_CHANGE != 0
+    return widen_integer(tables.reported_times_us[gateway] if is_continuous else fact.time_us - fact.span_us)
 
 
 @compile_helper
@@ -107,12 +125,17 @@ def _get_metered_row(tables: Tables, index: int) -> tuple[int, int]:
 
 
 @compile_helper
-def _sum_interrupted_flows(tables: Tables, bus_index: int, since_us: int, until_us: int) -> tuple[float, bool]:
-    """Return the outflow that the open branches at `bus_index` have lost, and whether that is a lower bound."""
-    bus, interrupted, is_lower_bound = tables.buses[bus_index], 0.0, False
+def _is_interrupted(tables: Tables, index: int, tested_index: int) -> bool:
+    return index // 2 == tested_index // 2 or OPEN in (tables.ends[index].report, tables.ends[index ^ 1].report)
+
+
+@compile_helper
+def _sum_interrupted_flows(tables: Tables, end_index: int, since_us: int, until_us: int) -> tuple[float, bool]:
+    """Return the outflow that the open branches at `end_index`'s bus have lost, and if it is a lower bound."""
+    bus, interrupted, is_lower_bound = tables.buses[tables.ends[end_index].bus], 0.0, False
     for position in range(bus.incident_start, bus.incident_stop):
         index = widen_integer(tables.incident_ends[position])
-        if OPEN in (tables.ends[index].report, tables.ends[index ^ 1].report):
+        if _is_interrupted(tables, index, end_index):
             flow = _get_interrupted_flow(tables, index, since_us, until_us)
             bound = _bound_interrupted_flow(tables, index, since_us, until_us) if flow == 0 else 0.0
             interrupted, is_lower_bound = interrupted + flow + bound, is_lower_bound or bound > 0
@@ -120,23 +143,22 @@ def _sum_interrupted_flows(tables: Tables, bus_index: int, since_us: int, until_
 
 
 @compile_helper
-def _sum_supply_steps(tables: Tables, bus_index: int, since_us: int, until_us: int) -> tuple[float, float, bool]:
-    """Return the closed branches' step of outflow at `bus_index`, its variance, and whether any step would show.
+def _sum_supply_steps(tables: Tables, end_index: int, since_us: int, until_us: int) -> tuple[float, float, bool]:
+    """Return the closed branches' step of outflow at `end_index`'s bus, its variance, and if any step would show.
 
     The step is NaN until each has a nonzero reading from after `until_us`, so that a flow through the bus cancels out.
     """
-    bus, change, variance, is_live, has_history = tables.buses[bus_index], 0.0, 0.0, False, True
+    bus, change, variance, is_live, has_history = tables.buses[tables.ends[end_index].bus], 0.0, 0.0, False, True
     for position in range(bus.incident_start, bus.incident_stop):
         index = widen_integer(tables.incident_ends[position])
-        if OPEN in (tables.ends[index].report, tables.ends[index ^ 1].report):
+        if _is_interrupted(tables, index, end_index):
             continue
         row_index, sign = _get_metered_row(tables, index)
         fact, gateway = tables.facts[row_index], tables.history[row_index].gateway
         if gateway < 0 or not fact.is_present or fact.is_transformed:
             return math.nan, 0.0, False
         is_suspect = fact.flags & _ZERO != 0 and fact.step_time_us > since_us
-        time_us = tables.reported_times_us[gateway] if fact.flags & _ON_CHANGE else fact.time_us - fact.span_us
-        if is_suspect or time_us <= until_us:
+        if is_suspect or get_reading_time(tables, row_index) <= until_us:
             return math.nan, 0.0, False
         change += sign * _sum_steps(tables, row_index, since_us, until_us)
         variance, is_live = variance + fact.variance, is_live or fact.value**2 > MIN_DROP_SIGMAS**2 * fact.variance
@@ -148,40 +170,39 @@ def _sum_supply_steps(tables: Tables, bus_index: int, since_us: int, until_us: i
 
 
 @compile_helper
-def _test_supply_steps(tables: Tables, bus_index: int, since_us: int, until_us: int) -> int:
-    """Return a verdict: the closed branches at `bus_index` must together step by the flow of the opened ones."""
-    change, variance, is_observable = _sum_supply_steps(tables, bus_index, since_us, until_us)
-    interrupted, is_lower_bound = _sum_interrupted_flows(tables, bus_index, since_us, until_us)
+def _test_supply_steps(tables: Tables, end_index: int, since_us: int, until_us: int) -> int:
+    """Return a verdict: the closed branches at `end_index`'s bus must together step by the opened ones' flow."""
+    change, variance, is_observable = _sum_supply_steps(tables, end_index, since_us, until_us)
+    interrupted, is_lower_bound = _sum_interrupted_flows(tables, end_index, since_us, until_us)
     if abs(change - interrupted) < STEP_TOLERANCE * abs(interrupted) or (is_lower_bound and change > interrupted > 0):
+        tables.ends[end_index].opening_mismatch = 0.0 if is_lower_bound else change - interrupted
         return CONFIRMED
     if interrupted == 0 and change < 0:  # One scan covers a closing too, so compare with the opening before that.
         since_us = until_us - EVENT_SPREAD_US - MAX_READING_AGE_US
-        change = _sum_supply_steps(tables, bus_index, since_us, until_us)[0]
-        interrupted = _sum_interrupted_flows(tables, bus_index, since_us, until_us)[0]
+        change = _sum_supply_steps(tables, end_index, since_us, until_us)[0]
+        interrupted = _sum_interrupted_flows(tables, end_index, since_us, until_us)[0]
     is_constant = abs(change) < STEP_TOLERANCE * abs(interrupted) and interrupted**2 > MIN_DROP_SIGMAS**2 * variance
     return CONTRADICTED if is_constant and is_observable else UNTESTED
 
 
 @compile_helper
-def _has_supply_returned(tables: Tables, index: int, bus_end_index: int, as_of_us: int) -> bool:
-    """Return whether the bus of `bus_end_index` has recently drawn power as if the open end `index` had reclosed."""
-    end, bus_index = tables.ends[index], widen_integer(tables.ends[bus_end_index].bus)
-    for position in range(tables.buses[bus_index].incident_start, tables.buses[bus_index].incident_stop):
-        row_index = _get_metered_row(tables, widen_integer(tables.incident_ends[position]))[0]
-        if tables.facts[row_index].step_time_us <= as_of_us - STEP_MEMORY_US:
+def _is_drop_contradicted(tables: Tables, index: int, as_of_us: int) -> bool:
+    """Return whether a P reading of end `index`'s branch has stepped to exactly 0, although its supply has not.
+
+    That holds until the reading changes.
+    """
+    for metered_index in (index, index ^ 1):
+        fact = tables.facts[2 * (tables.flow_start + metered_index)]
+        if fact.flags & _ZERO == 0:
             continue
-        since_us, until_us = _get_opening_window(tables, index)
-        flow = _get_interrupted_flow(tables, bus_end_index, since_us, until_us) or float(end.switched_flow)
-        for step in tables.steps:
-            if step.row != row_index or step.start_us <= until_us or step.end_us <= as_of_us - STEP_MEMORY_US:
+        if tables.ends[index].confirmed_at_us == _CONTRADICTED_DROP:
+            return True
+        since_us = (fact.step_start_us if fact.flags & _ON_CHANGE == 0 else fact.step_time_us) - EVENT_SPREAD_US
+        is_recent = fact.is_present and as_of_us - fact.step_time_us <= STEP_MEMORY_US
+        for end_index in (index, index ^ 1):
+            if not (is_recent and tables.ends[end_index].is_own):
                 continue
-            # Another branch's scan may have merged this step with that of the opening.
-            is_merged = step.start_us < until_us + STEP_MEMORY_US and tables.facts[row_index].flags & _SCANNED != 0
-            start_us, end_us = since_us if is_merged else step.start_us - EVENT_SPREAD_US, step.end_us + EVENT_SPREAD_US
-            change, variance, _ = _sum_supply_steps(tables, bus_index, start_us, end_us)
-            returned = _sum_interrupted_flows(tables, bus_index, start_us, end_us)[0] - change
-            limit = max(MIN_RETURNED_SHARE * abs(flow), RIVAL_SIGMAS * math.sqrt(2 * variance))
-            if (-returned if flow < 0 else returned) > limit:
+            if _test_supply_steps(tables, end_index, since_us, fact.step_time_us + EVENT_SPREAD_US) == CONTRADICTED:
                 return True
     return False
 
@@ -190,24 +211,24 @@ def _has_supply_returned(tables: Tables, index: int, bus_end_index: int, as_of_u
 def update_opening_verdicts(tables: Tables, as_of_us: int) -> bool:
     """Test the recent openings, and return whether a verdict has changed.
 
-    A verdict lasts until its breaker closes. A confirmation also ends if the supply returns, because inputs that fail
-    during the outage report no closing.
+    A verdict lasts until its breaker closes, unless `restorations` revokes it.
     """
     has_changed = False
     for index in range(len(tables.ends)):
         end = tables.ends[index]
+        if end.breaker >= 0 and end.opened_at_us == 0:
+            is_contradicted = _is_drop_contradicted(tables, index, as_of_us)
+            if is_contradicted != (end.confirmed_at_us == _CONTRADICTED_DROP):
+                end.confirmed_at_us, has_changed = _CONTRADICTED_DROP * is_contradicted, True
         if end.breaker < 0 or end.report != OPEN:
             continue
         verdict = previous = get_opening_verdict(end)
         is_recent = as_of_us - end.opened_at_us <= STEP_MEMORY_US
-        for bus_index in (widen_integer(end.bus), widen_integer(end.far_bus)):
-            if is_recent and bus_index < tables.own_count and verdict != CONFIRMED:
+        for end_index in (index, index ^ 1):
+            if is_recent and tables.ends[end_index].is_own and verdict not in (CONFIRMED, REVOKED):
                 since_us, until_us = _get_opening_window(tables, index)
-                verdict = _test_supply_steps(tables, bus_index, since_us, until_us) or verdict
-        for bus_end_index in (index, index ^ 1):
-            is_testable = verdict == CONFIRMED and tables.ends[bus_end_index].is_own
-            if is_testable and _has_supply_returned(tables, index, bus_end_index, as_of_us):
-                verdict = UNTESTED
+                verdict = _test_supply_steps(tables, end_index, since_us, until_us) or verdict
         if verdict != previous:
-            end.confirmed_at_us, has_changed = verdict * end.opened_at_us, True
+            set_opening_verdict(end, verdict)
+            has_changed = True
     return has_changed

@@ -2,6 +2,7 @@
 
 import cmath
 import math
+from typing import TypeAlias
 
 import numpy as np
 
@@ -48,6 +49,9 @@ from gridtwin.estimation.network.layout import (
     Tables,
 )
 from gridtwin.estimation.network.physics import MAX_MAGNITUDE_PU, MIN_MAGNITUDE_PU, compute_voltage_ratio, wrap_angle
+
+SlotDecisions: TypeAlias = tuple[RecordArray, IndexArray]
+"""By tie slot: the tie's accepted hypotheses with their flags, and the `sourceless_age_us` of the end's island."""
 
 
 @compile_entry
@@ -147,13 +151,14 @@ def decide_ties(
 
 @compile_entry
 def apply_islands(
-    tables: Tables, islands: RecordArray, components: RecordArray, tie_table: RecordArray, slot_accepted: RecordArray
+    tables: Tables, islands: RecordArray, components: RecordArray, tie_table: RecordArray, slots: SlotDecisions
 ) -> tuple[bool, bool]:
     """Adopt the whole grid's decisions about the area's components and ties.
 
     Return whether a tie's position calls for a search, and whether a neighbour's new conclusion does.
     """
     ends, needs_search, is_woken = tables.ends, False, False
+    slot_accepted, sourceless_ages_us = slots
     for index in range(tables.own_count):
         bus = tables.buses[index]
         island = islands[bus.component]
@@ -174,6 +179,7 @@ def apply_islands(
         end.report, end.change_age_us = record.report, record.change_age_us
         end.drop_flags = record.flags & TIE_DROP_FLAGS
         tables.buses[end.bus].energization = DEAD if record.flags & TIE_DEAD else UNDETERMINED
+        tables.buses[end.bus].sourceless_age_us = sourceless_ages_us[end.tie_slot]
         branch.accepted = slot_accepted[end.tie_slot] & ALL_HYPOTHESES
         branch.needs_search = slot_accepted[end.tie_slot] & NEEDS_SEARCH != 0
         branch.is_bounded = slot_accepted[end.tie_slot] & IS_BOUNDED != 0

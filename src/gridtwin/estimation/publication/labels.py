@@ -159,6 +159,9 @@ def label_buses(tables: Tables, base_mva: float, values: RecordArray, energized:
         bus, voltage = tables.buses[index], rows[2 * index + 1]
         injection = 2 * (tables.injection_start + index)
         row_indices = (2 * index + 1, 2 * index, injection, injection + 1)
+        has_disputed_flow = False
+        for position in range(bus.incident_start, bus.incident_stop):
+            has_disputed_flow |= _is_zero_flow_disputed(tables, widen_integer(tables.incident_ends[position]))
         for column in range(4):
             target, row_index = values[index, column], row_indices[column]
             if bus.energization == DEAD and column != 1:
@@ -174,7 +177,7 @@ def label_buses(tables: Tables, base_mva: float, values: RecordArray, energized:
                 _write_value(target, 0.0, 0.0, _UNKNOWN, _DE_ENERGIZED if bus.energization == DEAD else _CONTRADICTED)
             elif not bus.is_solved:
                 _write_value(target, 0.0, 0.0, _UNKNOWN, _UNOBSERVABLE)
-            elif column == 3 and bus.is_shunt_free:
+            elif (column >= 2 and has_disputed_flow) or (column == 3 and bus.is_shunt_free):
                 _write_reading(target, rows[row_index], base_mva)
             elif column == 1 and not bus.has_reference:
                 _write_value(target, 0.0, 0.0, _UNKNOWN, _NO_ANGLE_REFERENCE)
@@ -245,7 +248,7 @@ def label_branches(tables: Tables, tie_table: RecordArray, base_mva: float, valu
         branch = tables.branches[index]
         is_open = branch.modelled != 0 and branch.modelled & layout.BOTH_CLOSED == 0
         free_reason = _UNOBSERVABLE if branch.modelled == layout.BOTH_CLOSED else _TOPOLOGY_UNKNOWN
-        largest, largest_sigma = -1.0, 0.0
+        largest, largest_sigma, is_disputed = -1.0, 0.0, _is_zero_flow_disputed(tables, 2 * index)
         for side in range(2):
             end = ends[2 * index + side]
             bus = buses[end.bus if end.is_own else end.far_bus]
@@ -255,6 +258,9 @@ def label_branches(tables: Tables, tie_table: RecordArray, base_mva: float, valu
             )
             for part in range(2):
                 target, row_index = values[index, 2 * side + part], 2 * (tables.flow_start + 2 * index + side) + part
+                if is_disputed:
+                    _write_value(target, 0.0, 0.0, _UNKNOWN, _TOPOLOGY_UNKNOWN)
+                    continue
                 if end.mode == MODE_ZERO or (is_open and end.open_term == 0):
                     _write_zero(target, rows[row_index], _BREAKER_OPEN)
                 elif bus.is_solved and (buses[end.bus].is_unsettled or buses[end.far_bus].is_unsettled):
@@ -320,8 +326,19 @@ def _is_opening_disputed(tables: Tables, index: int) -> bool:
         bus, voltage = tables.buses[bus_index], tables.rows[2 * bus_index + 1]
         age_us = voltage.age_us if voltage.reading_weight > 0 else get_evidence_age(tables, end_index)
         is_disputed |= bus.energization == DISPUTED and bus.reading == LIVE and age_us <= end.change_age_us
-        is_disputed |= bus_index < tables.own_count and bus.sourceless_age_us < end.change_age_us - EVENT_SPREAD_US
+        is_disputed |= bus.sourceless_age_us < end.change_age_us - EVENT_SPREAD_US
     return is_disputed
+
+
+@compile_helper
+def _is_zero_flow_disputed(tables: Tables, index: int) -> bool:
+    """Return whether only a disputed report, and no P reading, shows that the branch of end `index` carries no flow."""
+    if not 0 < tables.branches[index // 2].modelled < layout.BOTH_CLOSED:
+        return False
+    for end_index in (index, index ^ 1):
+        if is_usable(tables.rows[2 * (tables.flow_start + end_index)]):
+            return False
+    return _is_opening_disputed(tables, index) or _is_opening_disputed(tables, index ^ 1)
 
 
 @compile_helper
