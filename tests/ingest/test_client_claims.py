@@ -227,3 +227,16 @@ async def test_a_disconnected_client_spools_heartbeats(shard):
     async with shard.create_client(spool_directory=shard.spool_directory) as client:
         await client.drain(TIMEOUT_S)
     assert any(start < disconnected_us + 4_000_000 and end > disconnected_us for start, end in shard.list_intervals())
+
+
+async def test_a_trip_that_is_reported_after_a_restart_is_one_change(shard):
+    async with shard.create_client(spool_directory=shard.spool_directory) as client:
+        client.report("cb-change", "closed", get_system_time_us() - 2_000_000)
+        await client.drain(TIMEOUT_S)
+        trip_us = get_system_time_us()
+        await force_repetition(shard, client, trip_us)
+    async with shard.create_client(spool_directory=shard.spool_directory) as client:
+        client.report("cb-change", "open", trip_us)
+        client.report("cb-change", "open")
+        await client.drain(TIMEOUT_S)
+    assert list_trusted_positions(shard) == [CLOSED, OPEN]

@@ -291,3 +291,11 @@ async def test_a_pause_after_an_undecided_sample_is_judged_after_a_restart(shard
         client.report("v", 1.0)
     await replay_spool(shard, gateway_machine)
     assert read_qualities(shard) == {1: SLOW}
+
+
+def test_a_later_acknowledgement_does_not_clear_the_flag_of_a_repeated_time(monotonic_clock):
+    clock = create_stepped_clock(monotonic_clock, (-0.9, -1.8, -2.7))
+    (batch,) = create_batches(0, ORIGIN_US + 20_400_000, 1.0)
+    stamp = clock.find_stamp(batch)
+    clock.epoch.period.acknowledged_us = ORIGIN_US, ORIGIN_US + 20_500_000
+    assert list_qualities(clock, batch, stamp) == [SLOW]

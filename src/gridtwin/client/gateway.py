@@ -19,6 +19,7 @@ from gridtwin.client.gateway_readings import ReadingBuffer
 from gridtwin.client.gateway_translation import Translation
 from gridtwin.client.spool import Spool
 from gridtwin.client.spool_metadata import SENSOR_TABLE_KEY
+from gridtwin.client.spool_repetitions import restore_repetitions, save_repetitions
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
 from gridtwin.model.sensors import MAX_READING_AGE_US, Quality
 from gridtwin.model.times import get_system_time_us
@@ -114,6 +115,8 @@ class GatewayClient:
         self._spool = None if spool_directory is None else Spool(Path(spool_directory), gateway_id)
         sensors = self._spool.sensors if self._spool else None
         self._buffer = None if sensors is None else ReadingBuffer(sensors, self._clock.time_us)
+        if self._spool is not None and self._buffer is not None:
+            restore_repetitions(self._spool.repetitions_path, self._buffer)
         self._reported_until_us = 0 if flush_interval_s is None else self._clock.time_us
         self._flush_timer: asyncio.TimerHandle | None = None
         self._ticker: _Ticker | None = None
@@ -327,6 +330,8 @@ class GatewayClient:
         finally:
             try:
                 await self._wait_until_saved()
+                if self._buffer is not None:
+                    await asyncio.to_thread(save_repetitions, self._spool.repetitions_path, self._buffer)
             finally:
                 self._spool.close()
 

@@ -198,7 +198,9 @@ class GatewayClock:
             if time_us <= late_until_us:
                 derived = derived.backdate_stamp(time_us)
         if source == TimeSource.GATEWAY:
+            assert derived.period is not None
             derived.late_until_us = late_until_us
+            derived.acknowledged_until_us = (derived.period.acknowledged_us or (0, 0))[1]
         return derived
 
     def find_stamp(self, batch: Batch) -> ClockStamp:
@@ -253,10 +255,11 @@ def judge_late_readings(batch: Batch, stamp: ClockStamp, max_extrapolation_us: f
             return stamp.spooled_status, False, stamp
         for earlier in occurrences if period is stamp.period else ():
             earlier.inherit_verdict(stamp)
-        if period.is_acknowledged(time_us):
-            return ClockStatus.CORRECT, True, period
-        is_after = period.acknowledged_us is not None and time_us > period.acknowledged_us[1]
         statuses = [earlier.compute_status(max_extrapolation_us) for earlier in occurrences]
+        is_new_time = period is stamp.period and time_us > stamp.acknowledged_until_us
+        if period.is_acknowledged(time_us) and not (is_new_time and len(set(statuses)) > 1):
+            return ClockStatus.CORRECT, True, (period, boundary_count, statuses)
+        is_after = period.acknowledged_us is not None and time_us > period.acknowledged_us[1]
         status = next((item for item in statuses if item in WRONG_STATUSES), statuses[0])
         return status, False, (period, is_after, boundary_count, statuses)
 

@@ -144,6 +144,8 @@ class ClockStamp:
     """Readings up to this event time were over 1 s old when reported, so each is judged by its own time."""
     spooled_status: ClockStatus = ClockStatus.UNVERIFIED
     """Without `epoch`, it applies to the late readings from before `period`, in addition to their spooled flags."""
+    acknowledged_until_us: float = math.inf
+    """The end of `period.acknowledged_us` when the batch was reported. A later reading cannot be a resend of one."""
 
     def list_samples(self) -> tuple[ClockSample | None, ClockSample | None]:
         start, end = (self.period.start, self.period.end) if self.period else (None, None)

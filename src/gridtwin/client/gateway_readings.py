@@ -62,6 +62,7 @@ class _Repetition:
     """Of the newest report before it. Only a change from then on makes it false."""
 
 
+Repetitions = dict[int, list[_Repetition]]
 SourcedBatch = tuple[Batch, TimeSource]
 
 
@@ -75,7 +76,7 @@ class ReadingBuffer:
         self._timed_reports: list[_Reading] = []
         """The readings to which the application gave an event time, in the order of reporting."""
         self._positions: dict[int, _Position] = {}
-        self._repetitions: dict[int, list[_Repetition]] = {}
+        self.repetitions: Repetitions = {}
         """By wire index. They outlast the position, since a loss or a gap may be reported before the change."""
         self._is_integrity_due = False
         self._due_indices: set[int] = set()
@@ -228,7 +229,7 @@ class ReadingBuffer:
         reading = position.reading._replace(event_time_us=time_us)
         self._append_reading(reading)
         if not reading.quality:  # A flagged one is never trusted, so it needs no retraction.
-            repetitions = self._repetitions.setdefault(reading.wire_index, [])
+            repetitions = self.repetitions.setdefault(reading.wire_index, [])
             repetitions.append(_Repetition(reading, position.get_time_bounds_us()[1]))
             del repetitions[:-MAX_RETRACTION_COUNT]
 
@@ -254,7 +255,7 @@ class ReadingBuffer:
 
     def _retract_repetitions(self, reading: _Reading, position: _Position | None, is_newest: bool, now_us: int) -> None:
         """Retract the repetitions that `reading` makes false, and repeat `position` after each."""
-        time_us, repetitions = reading.event_time_us, self._repetitions.get(reading.wire_index, [])
+        time_us, repetitions = reading.event_time_us, self.repetitions.get(reading.wire_index, [])
         for item in [item for item in repetitions if time_us <= item.reading.event_time_us <= now_us]:
             if time_us < item.reported_us and not is_newest:
                 continue

@@ -99,6 +99,7 @@ class Spool:
     def __init__(self, directory: Path, gateway_id: str) -> None:
         self._directory = directory
         self._identity_path = directory / "gateway.json"
+        self.repetitions_path = directory / "repetitions.json"
         try:
             directory.mkdir(parents=True, exist_ok=True)
             self._lock_file = (directory / "lock").open("w")
