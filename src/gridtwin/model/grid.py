@@ -181,7 +181,8 @@ class ShuntSteps:
 class DependentLoads:
     """The parts of `Buses.load_p_mw` and `load_q_mvar` at each bus where at least one depends on the voltage.
 
-    It also has the loads of a bus without scheduled P that has generators both in and out of service.
+    It also has the loads of a bus without scheduled P that has generators both in and out of service, and those
+    of a bus where they have both signs.
     """
 
     bus_id: Int64Array

@@ -13,6 +13,7 @@ from gridtwin.model.grid import compute_rated_flows
 from gridtwin.protocol.what_if import Cause, Step
 from gridtwin.whatif.actions import Outage
 from gridtwin.whatif.case import Case
+from gridtwin.whatif.coupler_loops import scale_circulating_flows
 from gridtwin.whatif.equilibrium import Relief, Solution, find_equilibrium, get_branch_ends, shed_load, solve_case
 from gridtwin.whatif.network import TOLERANCE_PU
 
@@ -145,6 +146,7 @@ def run_cascade(base: BaseCase, outage: Outage) -> Iterator[Outcome]:
     time_s = 0.0
     cause: Cause = "actions"
     was_closed, relief = case.is_closed.copy(), Relief()
+    was_consuming = case.compute_unit_consumption() > 1e-3
     _apply_outage(case, outage)
     closed_count = case.is_closed.all(axis=0).sum()
     while True:
@@ -152,8 +154,12 @@ def run_cascade(base: BaseCase, outage: Outage) -> Iterator[Outcome]:
         if steps or outage != Outage():
             # Switching can move voltages far, so divergence after the actions proves no collapse.
             solution = find_equilibrium(case, previous, relief, base.case.voltage_pu, allow_cold_start=not steps)
+            solution = scale_circulating_flows(case, base.solution, solution)
         is_lost = previous.is_energized & ~solution.is_energized
-        lost_mw = round(float(np.maximum(case.load_mva.real[is_lost], 0).sum() + sum(relief.shed_mw.values())), 3)
+        unit_mw = np.maximum(-case.generators.p_mw[was_consuming & is_lost[case.generators.bus_index]], 0).sum()
+        load_mw = (np.maximum(case.load_mva.real[is_lost], 0) + case.netted_load_mw[is_lost]).sum()
+        lost_mw = round(float(load_mw + unit_mw + sum(relief.shed_mw.values())), 3)
+        was_consuming &= case.generators.is_in_service
         opened_ids = grid.branches.id[(was_closed & ~case.is_closed).any(axis=0)].tolist()
         shed = {name: round(amount, 3) for name, amount in relief.shed_mw.items() if amount > 0}
         is_shed_first = solution.is_energized & ~was_shed & (case.load_mva.real < base.case.load_mva.real)

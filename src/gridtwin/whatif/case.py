@@ -63,6 +63,10 @@ class Case:
     """Shape (2, branch_count): what the base case adds to a solved flow while the branch carries power."""
     loss_mw: FloatArray
     """For each bus, in DC mode: its share of the version's losses, which a DC power flow lacks."""
+    flow_sigma_mva: FloatArray
+    """For each branch: the sigma of the published flow at its from end, or 0."""
+    netted_load_mw: FloatArray
+    """For each bus: the load that `load_mva` lacks, because storage or another negative load beside it supplies it."""
     half_open_mw: FloatArray | None = None
     """Shape (2, branch_count), in DC mode: what each branch draws for as long as it stays open at one end."""
     response: VoltageResponse | None = None
@@ -72,6 +76,12 @@ class Case:
         self.load_mva[rows] *= factor
         if self.response is not None:
             self.response.load_parts_mva[:, rows] *= factor
+
+    def compute_unit_consumption(self) -> FloatArray:
+        """Return what each pump or dispatchable load draws, in MW. External grids and DC lines are not loads."""
+        generators = self.generators
+        is_unit = generators.is_in_service & ~(generators.dc_line_number > 0) & np.isnan(self.held_angle_rad)
+        return np.asarray(np.maximum(-generators.p_mw, 0) * (is_unit & (generators.max_p_mw <= 0)))
 
     def copy(self) -> "Case":
         shared = {id(self.grid): self.grid, id(self.network): self.network.copy(), id(self.offset_mva): self.offset_mva}
@@ -111,7 +121,7 @@ def get_published_flows(state: State) -> ComplexArray:
 def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumptions]:
     # As with a breaker, an unknown setting keeps its reported position, or else the model's.
     settings = fill_reported_values(complete_settings(system, state.settings))
-    grid = apply_settings(system.grid, settings)
+    grid = _mark_standby_grids(system.grid, apply_settings(system.grid, settings))
     buses, bus_count = grid.buses, len(grid.buses)
     is_dead = _find_dead_buses(state)
     is_closed, is_assumed, is_reported, is_isolating = _choose_positions(system, state, is_dead)
@@ -120,9 +130,9 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
     # Any of a bus's started units may be the one that runs, so none has a minimum output.
     min_p_mw = np.where(is_started, np.minimum(generators.min_p_mw, 0), generators.min_p_mw)
     generators = replace(generators, min_p_mw=min_p_mw, is_in_service=generators.is_in_service | is_started)
-    generators = _add_external_grids(system.grid, generators)
     may_conduct = (is_closed | (is_assumed & ~is_isolating)).all(axis=0)
     _, island = find_components(bus_count, *get_end_buses(grid)[may_conduct].T)
+    generators = _add_external_grids(system.grid, generators, island)
     is_idle = _find_idle_generators(replace(grid, generators=generators), state, island)[: len(grid.generators)]
     bus = generators.bus_index
     is_running = generators.is_in_service & ~is_dead[bus]
@@ -206,6 +216,8 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
         reactive_bias_mvar=compute_reactive_biases(sources, network.structure.bus_node, is_unknown[:, 1]),
         offset_mva=np.zeros(is_closed.shape, np.complex128),
         loss_mw=np.zeros(bus_count),
+        flow_sigma_mva=np.nan_to_num(np.hypot(state.branches["sigma"][:, 0], state.branches["sigma"][:, 1])),
+        netted_load_mw=loads.compute_netted_loads(division.load_mva),
         response=response if has_voltage_response(grid) else None,
     )
     return case, Assumptions(
@@ -347,11 +359,24 @@ def _exclude_required_sources(
     return is_idle
 
 
-def _add_external_grids(grid: Grid, generators: Generators) -> Generators:
-    """Append to `generators` an unlimited one at each slack bus that has no regulating one in the model `grid`."""
-    is_regulating = grid.generators.is_in_service & ~np.isnan(grid.generators.voltage_setpoint_pu)
+def _mark_standby_grids(model: Grid, grid: Grid) -> Grid:
+    """Make a slack bus of each external grid that is in service in `grid`, but not in `model`."""
+    generators, is_slack = grid.generators, grid.buses.is_slack.copy()
+    is_started = generators.is_in_service & ~model.generators.is_in_service
+    is_slack[generators.bus_index[is_started & (generators.max_p_mw == UNLIMITED_MW)]] = True
+    return replace(grid, buses=replace(grid.buses, is_slack=is_slack))
+
+
+def _add_external_grids(grid: Grid, generators: Generators, bus_island: IndexArray) -> Generators:
+    """Append to `generators` an unlimited one at each slack bus that has no regulating one in the model `grid`.
+
+    If the bus has one that is out of service, it is a power station, unless its island has no other source.
+    """
+    is_regulating, island = ~np.isnan(generators.voltage_setpoint_pu), bus_island[generators.bus_index]
+    is_source = is_regulating & generators.is_in_service & ~(generators.dc_line_number > 0)
+    has_source = np.isin(island, island[is_source & (np.maximum(generators.max_p_mw, generators.p_mw) > 0)])
     is_external = grid.buses.is_slack.copy()
-    is_external[generators.bus_index[is_regulating]] = False
+    is_external[generators.bus_index[is_regulating & (grid.generators.is_in_service | has_source)]] = False
     bus = np.flatnonzero(is_external).astype(np.int32)
     zero, limit = np.zeros(len(bus)), np.full(len(bus), UNLIMITED_MW)
     setpoint = np.where(grid.buses.voltage_pu[bus] > 0, grid.buses.voltage_pu[bus], 1.0)

@@ -389,6 +389,8 @@ def _rebalance_islands(case: Case, previous: Solution, relief: Relief) -> None:
     deficit_mw *= np.bincount(generator_island, is_running, island_count) > 0
     below_minimum_mw = np.maximum(np.minimum(initial_mw, generators.min_p_mw) - generators.p_mw, 0)
     relief.curtailed_mw += float(below_minimum_mw[is_running].sum())
+    if (deficit_mw > 1e-3).any():
+        deficit_mw -= _shed_consuming_units(case, deficit_mw, relief)
     if not (np.abs(deficit_mw) > 1e-3).any():
         return None
     consumption_mw = np.bincount(island, np.maximum((case.load_mva + change_mva).real, 0) * (case.load_mva.real > 0))
@@ -407,6 +409,17 @@ def _rebalance_islands(case: Case, previous: Solution, relief: Relief) -> None:
         case.scale_loads(is_producing, 1 - curtailed[island[is_producing]])
         relief.curtailed_mw += float((curtailed * production_mw).sum())
     return None
+
+
+def _shed_consuming_units(case: Case, deficit_mw: FloatArray, relief: Relief) -> FloatArray:
+    """Reduce pumps and dispatchable loads before any other load. Return the reduction in each island."""
+    island, consumed_mw = case.network.bus_island[case.generators.bus_index], case.compute_unit_consumption()
+    total_mw = np.bincount(island, consumed_mw, len(deficit_mw))
+    shed_mw = np.clip(deficit_mw, 0, total_mw) * (total_mw > 1e-3)
+    case.generators.p_mw[:] += consumed_mw * (shed_mw / np.maximum(total_mw, 1e-9))[island]
+    np.maximum(case.generators.max_p_mw, case.generators.p_mw, out=case.generators.max_p_mw, where=consumed_mw > 0)
+    relief.shed_mw["generation_deficit"] += float(shed_mw.sum())
+    return np.asarray(shed_mw)
 
 
 def _limit_reactive(case: Case, voltages: _Voltages) -> bool:

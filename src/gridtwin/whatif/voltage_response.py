@@ -140,6 +140,12 @@ class LoadComposition:
     def _take_by_load(self, bus_values: ComplexArray) -> FloatArray:
         return np.stack([bus_values.real[self._bus_index], bus_values.imag[self._bus_index]])
 
+    def compute_netted_loads(self, load_mva: ComplexArray) -> FloatArray:
+        """Return `Case.netted_load_mw`. Positive loads keep their schedule as far as that of negative ones allows."""
+        consumed_mw, supplied_mw = (self._sum_by_bus(np.maximum(sign * self._power, 0)).real for sign in (1, -1))
+        net_mw = np.maximum(load_mva.real, 0)
+        return np.asarray(np.maximum(np.minimum(consumed_mw, load_mva.real + supplied_mw) - net_mw, 0))
+
     def split_loads(self, load_mva: ComplexArray) -> ComplexArray:
         """Return `VoltageResponse.load_parts_mva`. A bus's loads share a deviation from their schedules by size.
 

@@ -25,6 +25,6 @@ def warm_up_kernels() -> None:
             np.full(1, np.nan),
             np.zeros(1),
         )
-        offsets = np.zeros((2, 1), np.complex128), np.zeros(2)
+        offsets = np.zeros((2, 1), np.complex128), np.zeros(2), np.zeros(1), np.zeros(2)
         case = Case(grid, is_closed, load_mva, generators, start, network, *unit_columns, *offsets)
         next(run_cascade(solve_base_case(case, np.zeros((2, 1), np.complex128)), Outage(end_positions={(0, 0): False})))

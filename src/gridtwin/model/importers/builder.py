@@ -216,7 +216,8 @@ class GridBuilder:
         bus, is_in_service = generators.bus_index, generators.is_in_service
         shared_bus = np.intersect1d(bus[is_in_service], bus[~is_in_service])
         unscheduled_id = buses.id[shared_bus[buses.load_p_mw[shared_bus] == 0]]
-        listed_id = np.union1d(loads.bus_id[loads.find_dependent_rows()], unscheduled_id)
+        netted_id = np.intersect1d(loads.bus_id[loads.p_mw > 0], loads.bus_id[loads.p_mw < 0])
+        listed_id = np.concatenate([loads.bus_id[loads.find_dependent_rows()], unscheduled_id, netted_id])
         loads = select_rows(loads, np.isin(loads.bus_id, listed_id))
         return Grid(1.0, buses, branches, generators, substations, taps, self.shunt_steps, loads, compensators)
 

@@ -14,7 +14,11 @@ from gridtwin.errors import InvalidInputError
 from gridtwin.model.grid import UNLIMITED_MW, BranchKind, Grid, ShuntSteps
 from gridtwin.model.importers.builder import GridBuilder, list_positions
 from gridtwin.model.importers.measurements import MeasurementBuilder, Model, describe_skipped
-from gridtwin.model.importers.pandapower_characteristics import find_characteristic_rows, merge_characteristics
+from gridtwin.model.importers.pandapower_characteristics import (
+    apply_capability_curves,
+    find_characteristic_rows,
+    merge_characteristics,
+)
 from gridtwin.model.importers.pandapower_missing_values import describe_missing_schedules, refuse_missing_parameters
 from gridtwin.model.importers.pandapower_network import SIDES, SWITCH_TYPES, WINDINGS, Network, unwrap_value
 from gridtwin.model.importers.pandapower_transformers import Terminals, add_transformers
@@ -182,6 +186,7 @@ def _get_scheduled_power(rows: Records) -> Any:
 def _get_reactive_limits(network: Network, rows: Records, stem: str) -> tuple[FloatArray | float, FloatArray | float]:
     if not network.options.enforce_q_lims:
         return -UNLIMITED_MW, UNLIMITED_MW
+    rows = apply_capability_curves(rows, network)
     return rows.get_numbers(f"min_{stem}_mvar", -UNLIMITED_MW), rows.get_numbers(f"max_{stem}_mvar", UNLIMITED_MW)
 
 

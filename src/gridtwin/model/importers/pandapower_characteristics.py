@@ -50,15 +50,37 @@ def apply_splines(rows: Records, network: Network) -> Records:
         selected = np.flatnonzero(is_dependent & ~np.isnan(rows.get_numbers(column, np.nan)))
         users, values = rows.select(selected), rows.get_numbers(field, np.nan)
         spline_row, position = users.find_references(column, "characteristic", splines.id), users.get_numbers("tap_pos")
-        for row in np.unique(spline_row):
-            try:
-                result = _evaluate_spline(splines.get_objects("object")[row], position[spline_row == row])
-            except (KeyError, TypeError, ValueError, NotImplementedError, RecursionError) as error:
-                raise InvalidInputError(f"characteristic {splines.id[row]} cannot be evaluated: {error!r}") from error
-            values[selected[spline_row == row]] = result
+        values[selected] = _evaluate_splines(splines, "object", spline_row, position)
         rows, has_spline[selected] = rows.with_numbers(field, values), True
     rows.require(has_spline, "tap_dependent_impedance", "false without a vk_percent_characteristic")
     return rows
+
+
+def apply_capability_curves(rows: Records, network: Network) -> Records:
+    """As `runpp` does, replace the reactive limits of generators by those of their curves at the scheduled power."""
+    curves = network["q_capability_characteristic"]
+    selected = np.flatnonzero(rows.get_flags("reactive_capability_curve", False) & (len(curves) > 0))
+    users = rows.select(selected)
+    curve_row, p_mw = (
+        users.find_references("id_q_capability_characteristic", curves.name, curves.id),
+        users.get_numbers("p_mw"),
+    )
+    for bound in ("min", "max"):
+        values = rows.get_numbers(f"{bound}_q_mvar", np.nan)
+        limits = _evaluate_splines(curves, f"q_{bound}_characteristic", curve_row, p_mw)
+        values[selected] = np.where(np.isnan(limits), values[selected], limits)
+        rows = rows.with_numbers(f"{bound}_q_mvar", values)
+    return rows
+
+
+def _evaluate_splines(splines: Records, field: str, spline_row: IndexArray, position: FloatArray) -> FloatArray:
+    values = np.empty(len(position))
+    for row in np.unique(spline_row):
+        try:
+            values[spline_row == row] = _evaluate_spline(splines.get_objects(field)[row], position[spline_row == row])
+        except (KeyError, TypeError, ValueError, NotImplementedError, RecursionError) as error:
+            raise InvalidInputError(f"{splines.name} {splines.id[row]} cannot be evaluated: {error!r}") from error
+    return values
 
 
 def _evaluate_spline(encoded: Any, position: FloatArray) -> FloatArray:

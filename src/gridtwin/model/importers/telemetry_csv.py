@@ -176,10 +176,13 @@ def _convert_readings(table: CsvTable, sensors: Sensors, messages: list[str]) ->
 
 def _refuse_unread_flags(table: CsvTable) -> None:
     """Refuse a column under another header that marks readings as not good."""
+    flag_names = "|".join(word for word, flag in _QUALITIES.items() if flag)
     for name in table.ignored_names:
         if not re.search(_FREE_TEXT_HEADER, name):
-            is_flag = table.find_matches(name, "|".join(word for word, flag in _QUALITIES.items() if flag))
-            if re.search(_FLAG_HEADER, name):
+            is_flag = table.find_matches(name, flag_names)
+            if re.fullmatch(rf"((is|q|quality|flag)_?)?({flag_names})(_?(flag|bit))?", name):
+                is_flag = ~table.find_matches(name, r"|0|0[.,]0|false|f|no|n")
+            elif re.search(_FLAG_HEADER, name):
                 is_flag |= ~table.find_matches(name, "|good|ok|valid|true|yes|normal|open|closed")
             table.require(
                 ~is_flag, name, "quality flags in one column with the header quality; rename or remove this one"
