@@ -5,8 +5,11 @@ were good, 1.8 or 2.7 s early. The second fix of J21 caused it, and was kept: be
 
 **Cause.** The clock had shown that time more than once, and `backdate_stamp` took the first occurrence.
 
-**Fix.** A late reading is judged at every occurrence before its report, and flagged if the clock was wrong at any. A time that is
-acknowledged as good stays good. A batch that was sent as good no longer clears the flag of such a reading when it is sent again.
+**Fix.** A late reading is judged at every occurrence before its report, and flagged if the clock was wrong at any. A time that was
+acknowledged as good before the report stays good. A batch that was sent as good no longer clears the flag of such a reading when it is sent again.
+
+**Failed attempt.** The first fix spared every time that was acknowledged at transmission. On a cluster, five rapid steps still left 4 or 5
+mistimed readings good, because the backlog's earlier batches had been acknowledged by then.
 
 **Test.** tests/ingest/test_clock_offsets.py, the tests with `repeat`.
 

@@ -2,7 +2,7 @@
 
 import { showHistory } from "./actions/history";
 import { showSimulation, showStep } from "./actions/whatIf";
-import type { ElementKind } from "./data/model";
+import type { ElementKind, GridModel } from "./data/model";
 import { type Layer, LAYER_TITLES } from "./map/symbols";
 import { type Store, type Tab, TAB_TITLES } from "./store";
 
@@ -85,23 +85,30 @@ function showSource(store: Store, fields: URLSearchParams): void {
   else store.showLive();
 }
 
-export function followLink(store: Store): void {
-  isFollowing = true;
-  const fields = readFragment();
-  const { model } = store;
+/** The IDs and rows in a link are those of the model of its version or what-if. */
+function resolveElements(model: GridModel, fields: URLSearchParams): Partial<Store> {
   const kind = ELEMENT_KINDS.find((name) => fields.has(name));
   const selection =
     kind === "branch" && fields.has("key")
       ? model.findBranchByKey(Number(fields.get("key")))
       : kind && model.findElement(kind, fields.get(kind)!);
+  return {
+    selection,
+    focus: selection && [selection],
+    diagramSubstation: model.findElement("substation", fields.get("diagram") ?? "")?.index,
+    ...(kind && !selection ? { error: `The link names a ${kind} that the grid does not have.` } : {}),
+  };
+}
+
+export function followLink(store: Store): void {
+  isFollowing = true;
+  const fields = readFragment();
   const [layer, tab] = [fields.get("layer") ?? "", fields.get("tab") ?? ""];
   store.update({
     layer: Object.hasOwn(LAYER_TITLES, layer) ? (layer as Layer) : "voltage",
     tab: Object.hasOwn(TAB_TITLES, tab) ? (tab as Tab) : getDefaultTab(fields),
-    selection,
-    focus: selection && [selection],
-    diagramSubstation: model.findElement("substation", fields.get("diagram") ?? "")?.index,
+    ...resolveElements(store.model, fields),
   });
   showSource(store, fields);
-  if (kind && !selection) store.update({ error: `The link names a ${kind} that the grid does not have.` });
+  store.showLinkedElements((model) => resolveElements(model, fields));
 }

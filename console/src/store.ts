@@ -86,6 +86,7 @@ export class Store {
   readonly alarms: AlarmFeed;
   readonly models: ModelCache;
   private loadCount = 0;
+  private linkedView?: { loadCount: number; resolve: (model: GridModel) => Partial<Store> };
   private isDecodeScheduled = false;
   private decodedAtMs = 0;
   /** The arguments of the last decoding. */
@@ -216,6 +217,12 @@ export class Store {
     }
   }
 
+  /** Applies `resolve` now, and again if the source that was requested last turns out to have another model. */
+  showLinkedElements(resolve: (model: GridModel) => Partial<Store>): void {
+    this.linkedView = { loadCount: this.loadCount, resolve: (model) => ({ error: undefined, ...resolve(model) }) };
+    this.update(resolve(this.model));
+  }
+
   private getSourceToDecode(): Source | undefined {
     const { live, decoded } = this;
     // A link to a past view must not show the live grid first.
@@ -283,12 +290,19 @@ export class Store {
   private adoptModel(model: GridModel): void {
     const translate = (element?: ElementRef) => element && model.translateElement(this.model, element);
     const whatIfActions = this.whatIfActions.flatMap((action) => {
+      if (action.type === "lose_generator") {
+        const id = model.translateGeneratorId(this.model, Number(action.id));
+        return id === undefined ? [] : [{ ...action, id }];
+      }
       if (action.type !== "lose_branch" && action.type !== "lose_substation") return [action];
       const element = translate(
         this.model.findElement(action.type === "lose_branch" ? "branch" : "substation", action.id),
       );
       return element ? [{ ...action, id: Number(model.getId(element)) }] : [];
     });
+    const isLinkedModel =
+      this.linkedView?.loadCount === this.loadCount &&
+      this.fixedSource?.encoded.header.model_hash === model.document.model_hash;
     this.overlays = undefined;
     this.update({
       model,
@@ -297,6 +311,7 @@ export class Store {
       diagramSubstation: translate(this.model.findElement("substation", this.diagramSubstation ?? ""))?.index,
       focus: undefined,
       highlight: undefined,
+      ...(isLinkedModel ? this.linkedView?.resolve(model) : {}),
     });
   }
 }

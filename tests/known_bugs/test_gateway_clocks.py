@@ -8,6 +8,7 @@ from gridtwin.model.sensors import Quality
 from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol.batch import create_batches
 from tests.ingest.harness import TIMEOUT_S, AdjustableClock, start_shard, wait_until
+from tests.ingest.test_client_claims import force_repetition, list_trusted_positions
 from tests.ingest.test_clock_evidence import replay_spool
 from tests.ingest.test_clock_offsets import monotonic_clock
 from tests.ingest.test_clock_verdicts import (
@@ -17,7 +18,7 @@ from tests.ingest.test_clock_verdicts import (
     send_with_clock,
     simulate_reboot,
 )
-from tests.telemetry.support import get_wire_index
+from tests.telemetry.support import CLOSED, OPEN, get_wire_index
 
 __all__ = ["gateway_machine", "monotonic_clock"]
 
@@ -93,3 +94,18 @@ async def test_a_short_pause_of_the_machine_on_an_open_connection_is_flagged(tmp
         client.report("v", 1.0)
         await client.drain(TIMEOUT_S)
         assert read_qualities(shard) == {1: Quality.CLOCK_UNSYNCHRONIZED}
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Z50: a crash loses the record of repetitions")
+async def test_a_trip_that_is_reported_after_a_crash_is_one_change(tmp_path):
+    async with start_shard(tmp_path) as shard:
+        async with shard.create_client(spool_directory=shard.spool_directory) as client:
+            client.report("cb-change", "closed", get_system_time_us() - 2_000_000)
+            await client.drain(TIMEOUT_S)
+            await force_repetition(shard, client, trip_us := get_system_time_us())
+        (shard.spool_directory / "repetitions.json").unlink()  # Only `close` writes it.
+        async with shard.create_client(spool_directory=shard.spool_directory) as client:
+            for time_us in (trip_us, None):
+                client.report("cb-change", "open", time_us)
+            await client.drain(TIMEOUT_S)
+        assert list_trusted_positions(shard) == [CLOSED, OPEN]

@@ -236,6 +236,18 @@ export class GridModel {
     return bus && { kind, index: this.getSubstation(bus) };
   }
 
+  /** A generator's identity is its bus and its rank there, so it has none if the bus has gained or lost one. */
+  translateGeneratorId(other: GridModel, id: number): number | undefined {
+    const listIds = (model: GridModel, bus: number) =>
+      Array.from(model.busGenerators.get(bus), (row) => model.document.generators.id[row]).sort((a, b) => a - b);
+    const { generators } = other.document;
+    const index = generators.bus_index[generators.id.indexOf(id)];
+    const bus = index === undefined ? undefined : this.translateElement(other, { kind: "bus", index });
+    if (!bus) return undefined;
+    const [otherIds, ids] = [listIds(other, index), listIds(this, bus.index)];
+    return ids.length === otherIds.length ? ids[otherIds.indexOf(id)] : undefined;
+  }
+
   private createNames(kind: ElementKind): string[] {
     const { buses, branches, breakers, substations, gateway_ids } = this.document;
     if (kind === "substation") return createDisplayNames("Substation", substations.name);

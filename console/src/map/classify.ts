@@ -1,6 +1,7 @@
 /** Assigns a symbol to every element of a version. This runs in the decoder thread. */
 
 import type { Difference } from "../data/analysis";
+import { isUnsensedEndOpen } from "../data/endStatuses";
 import { isBranchOverloaded } from "../data/loadings";
 import type { Geometry } from "../data/model";
 import type { SimulatedChanges } from "../data/simulatedState";
@@ -37,7 +38,7 @@ function classifyBranch(state: GridState, geometry: Geometry, layer: Layer, bran
   let isOpenUnconfirmed = false;
   for (let end = 2 * branch; end < 2 * branch + 2; end++) {
     const breaker = geometry.endBreaker[end];
-    if (breaker < 0 ? !geometry.isEndClosedInModel[end] : state.breakers.position[breaker] === Position.open) {
+    if (breaker < 0 ? isUnsensedEndOpen(state, geometry, end) : state.breakers.position[breaker] === Position.open) {
       if (breaker < 0 || state.isBreakerKnown(breaker, ageS)) return "openLine";
       isOpenUnconfirmed = true;
     }

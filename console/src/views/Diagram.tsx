@@ -2,6 +2,7 @@
 
 import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
+import { isUnsensedEndOpen } from "../data/endStatuses";
 import { isBranchOverloaded } from "../data/loadings";
 import { BranchKind, type ElementRef } from "../data/model";
 import { type Analog, BranchColumn, BusColumn, Flag, getAnalog, Label, LABEL_NAMES, Position } from "../data/state";
@@ -204,7 +205,7 @@ function BranchBay({ bay: { x, y, direction, isInternal }, end, ...view }: ViewP
             <BreakerSymbol breaker={breaker} />
           </Target>
         ) : (
-          !model.geometry.isEndClosedInModel[end] && <path d="M-7 -5h14M-7 5h14" class="conductor" />
+          isUnsensedEndOpen(picture.state, model.geometry, end) && <path d="M-7 -5h14M-7 5h14" class="conductor" />
         )}
       </g>
     </g>
