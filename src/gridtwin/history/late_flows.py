@@ -1,9 +1,9 @@
-"""Tests the crew reports that versions rely on against the newest analog readings that no version has used."""
+"""Tests the crew reports that versions rely on against the analog readings that no version has used."""
 
 import asyncio
 import contextlib
 import time
-from itertools import compress, product
+from itertools import compress
 
 import numpy as np
 import structlog
@@ -12,6 +12,7 @@ from gridtwin.errors import GridtwinError
 from gridtwin.history.shard_client import ScanClient
 from gridtwin.history.states import PastStates
 from gridtwin.log.client import ShardClient
+from gridtwin.model.catalog import list_element_keys
 from gridtwin.model.sensors import ELEMENT_TYPES, MAX_READING_AGE_US, ElementType
 from gridtwin.model.state import Reason
 from gridtwin.model.system import System, get_gateway_areas
@@ -28,9 +29,11 @@ REVIEW_INTERVAL_S = 1.0
 MAX_PAUSE_S = 20.0
 PAUSE_FACTOR = 4
 """Each pass is followed by a pause of this multiple of its duration, which leaves the node to its queries."""
+MAX_TIMES_PER_PASS = 2
+"""For each report and gateway, newest first, so that one replay does not delay the review of other reports."""
 
-_TimeKey = tuple[int, int]
-"""A gateway, and a column of `TableArrays.gateway_event_time_us`."""
+_Batches = dict[int, set[tuple[int, int]]]
+"""By gateway: the event times and sequence numbers in the response to an EventTimesRequest."""
 
 logger = structlog.get_logger()
 
@@ -42,65 +45,63 @@ class LateFlowReviewer:
         self._reader = reader
         self._states = states
         self._queries = TelemetryQueries(context.system, shards)
-        self._reviewed_us: dict[int, dict[Override, dict[_TimeKey, int]]] = {}
-        """By shard, crew report, and gateway with a sensor on the report's branch: the event time that was reviewed."""
+        self._reviewed: dict[int, dict[Override, _Batches]] = {}
+        """By shard and crew report, for each gateway with a sensor on the report's branch."""
 
     async def run(self) -> None:
         while True:
             start_s = time.monotonic()
             if self._queries.catalog.system is not self._context.system:
-                self._queries, self._reviewed_us = TelemetryQueries(self._context.system, self._shards), {}
+                self._queries, self._reviewed = TelemetryQueries(self._context.system, self._shards), {}
             await asyncio.gather(*map(self._review_shard, range(self._shards.shard_count)))
             await asyncio.sleep(max(REVIEW_INTERVAL_S, min(PAUSE_FACTOR * (time.monotonic() - start_s), MAX_PAUSE_S)))
 
     async def _review_shard(self, shard: int) -> None:
-        system, known = self._queries.catalog.system, self._reviewed_us.get(shard, {})
+        system, known = self._queries.catalog.system, self._reviewed.get(shard, {})
         try:
             overrides = await self._queries.fetch_shard_overrides(shard, self._context.clock.get_time_us(), "active")
         except GridtwinError:
             return
-        reviewed_us = self._reviewed_us[shard] = {}
+        reviewed = self._reviewed[shard] = {}
         for report in (item for items in overrides.values() for item in items):
             if report.position is not None and not report.overruled_at_us:
-                reviewed_us[report] = known.get(report) or dict.fromkeys(
-                    await asyncio.to_thread(_list_time_keys, system, report.sensor_index), report.created_at_us
-                )
-        times_us = await self._fetch_event_times(
-            system, sorted({key[0] for item in reviewed_us.values() for key in item})
-        )
+                reviewed[report] = known.get(report) or {
+                    gateway: set() for gateway in await asyncio.to_thread(_list_gateways, system, report.sensor_index)
+                }
+        batches = await self._fetch_event_times(system, sorted(set[int]().union(*reviewed.values())))
         now_us = self._context.clock.get_time_us()
         contradictions: dict[tuple[int, int], list[Contradiction]] = {}
-        for report, report_reviewed_us in reviewed_us.items():
+        for report, report_reviewed in reviewed.items():
             try:
-                await self._review_report(system, report, report_reviewed_us, times_us, now_us, contradictions)
+                await self._review_report(system, report, report_reviewed, batches, now_us, contradictions)
             except GridtwinError as error:
                 logger.debug("late_flow_review_failed", sensor_index=report.sensor_index, error=str(error))
 
-    async def _fetch_event_times(self, system: System, gateways: list[int]) -> dict[_TimeKey, int]:
+    async def _fetch_event_times(self, system: System, gateways: list[int]) -> _Batches:
         """Ask every replica: after a restart, only one that has served frames has read the older entries."""
-        times_us, deadline_s = dict.fromkeys(product(gateways, range(2)), 0), time.monotonic() + STATUS_TIMEOUT_S
+        batches: _Batches = {gateway: set() for gateway in gateways}
+        deadline_s = time.monotonic() + STATUS_TIMEOUT_S
         gateway_shards = get_gateway_areas(system)[gateways] % self._shards.shard_count
 
         async def fetch_member_times(member: NodeConfig, shard: int) -> None:
             request = EventTimesRequest(list(compress(gateways, gateway_shards == shard)), system.content_hash)
             with contextlib.suppress(GridtwinError):
-                response = await self._shards.call_member(member, request, list[tuple[int, int]], deadline_s, "")
+                response = await self._shards.call_member(member, request, list[list[tuple[int, int]]], deadline_s, "")
                 for gateway, row in zip(request.gateways, response, strict=True):
-                    for column, time_us in enumerate(row):
-                        times_us[gateway, column] = max(times_us[gateway, column], time_us)
+                    batches[gateway].update(row)
 
         shards = np.unique(gateway_shards).tolist()
         await asyncio.gather(
             *(fetch_member_times(item, shard) for shard in shards for item in self._shards.get_members(shard))
         )
-        return times_us
+        return batches
 
     async def _review_report(
         self,
         system: System,
         report: Override,
-        reviewed_us: dict[_TimeKey, int],
-        times_us: dict[_TimeKey, int],
+        reviewed: _Batches,
+        batches: _Batches,
         now_us: int,
         contradictions: dict[tuple[int, int], list[Contradiction]],
     ) -> None:
@@ -108,9 +109,11 @@ class LateFlowReviewer:
         gateway_areas = get_gateway_areas(system)
         area = int(gateway_areas[system.sensors.gateway_index[report.sensor_index]])
         breaker = int(system.sensor_target_index[report.sensor_index])
-        for gateway, column in reviewed_us:
-            time_us, gateway_area = times_us[gateway, column], int(gateway_areas[gateway])
-            if not reviewed_us[gateway, column] < time_us < now_us - MAX_READING_AGE_US:
+        for gateway in reviewed:
+            reviewed[gateway] &= batches[gateway]
+            pending, gateway_area = batches[gateway] - reviewed[gateway], int(gateway_areas[gateway])
+            times_us = {item[0] for item in pending if report.created_at_us < item[0] < now_us - MAX_READING_AGE_US}
+            if not times_us:
                 continue
             head = await self._wait_for_head(now_us)  # Its cuts contain the readings.
             if head.model_hash != system.content_hash:
@@ -119,20 +122,41 @@ class LateFlowReviewer:
             reason = decode_area(record).breakers["reason"][breaker - system.partition.breaker_start[area]]
             if reason != Reason.OVERRIDE or not gateway_record.has_frame:
                 continue
-            gateway_row = gateway - int(system.partition.gateway_start[gateway_area])
-            if not await self._has_version_used(head, gateway_area, gateway_row, time_us):
-                if (time_us, area) not in contradictions:
-                    contradictions[time_us, area] = await self._find_contradictions(system, head, time_us, area)
-                for item in contradictions[time_us, area]:
-                    if item.is_final and item.sensor_index == system.breakers.sensor_index[breaker]:
-                        await mark_report(self._queries, item, time_us)
-            reviewed_us[gateway, column] = time_us
+            for time_us in sorted(times_us, reverse=True)[:MAX_TIMES_PER_PASS]:
+                await self._review_time(system, head, breaker, gateway, time_us, contradictions)
+                reviewed[gateway].update(item for item in pending if item[0] == time_us)
+
+    async def _review_time(
+        self,
+        system: System,
+        head: Manifest,
+        breaker: int,
+        gateway: int,
+        time_us: int,
+        contradictions: dict[tuple[int, int], list[Contradiction]],
+    ) -> None:
+        """`breaker` and `gateway` are rows of `system`. The state at `time_us` has the rows of that time's model."""
+        past = await self._reader.load_model(head, time_us)
+        breaker_key = list_element_keys(system, "breaker", slice(breaker, breaker + 1))
+        breakers = np.flatnonzero(list_element_keys(past, "breaker") == breaker_key)
+        gateways = np.flatnonzero(past.sensors.gateway_id == system.sensors.gateway_id[gateway])
+        if not len(breakers) or not len(gateways):
+            return
+        sensor = past.breakers.sensor_index[breakers[0]]
+        area, gateway_area = get_gateway_areas(past)[[past.sensors.gateway_index[sensor], gateways[0]]].tolist()
+        gateway_row = int(gateways[0] - past.partition.gateway_start[gateway_area])
+        if await self._has_version_used(past, head, gateway_area, gateway_row, time_us):
+            return
+        if (time_us, area) not in contradictions:
+            contradictions[time_us, area] = await self._find_contradictions(past, head, time_us, area)
+        for item in contradictions[time_us, area]:
+            if item.is_final and item.sensor_index == sensor:
+                translated = item._replace(sensor_index=int(system.breakers.sensor_index[breaker]))
+                await mark_report(self._queries, translated, time_us)
 
     async def _find_contradictions(
         self, system: System, head: Manifest, as_of_us: int, area: int
     ) -> list[Contradiction]:
-        if (await self._reader.load_model(head, as_of_us)).content_hash != system.content_hash:
-            return []
         state = await self._states.compute_unstored_state(head, as_of_us, area)
         frames, _ = await ScanClient(self._shards).fetch_frames(system.content_hash, head, as_of_us, [area])
         return list(find_contradictions(system, area, frames[area], state))
@@ -142,23 +166,23 @@ class LateFlowReviewer:
             await asyncio.sleep(REVIEW_INTERVAL_S / 4)
         return head
 
-    async def _has_version_used(self, head: Manifest, area: int, gateway_row: int, time_us: int) -> bool:
+    async def _has_version_used(self, system: System, head: Manifest, area: int, gateway_row: int, time_us: int) -> bool:
         """Whether the last version before the expiry of the readings at `time_us` had them all."""
         manifest = await self._reader.find_version_as_of(time_us + MAX_READING_AGE_US, head)
-        if manifest is None or manifest.as_of_us < time_us or manifest.model_hash != head.model_hash:
+        if manifest is None or manifest.as_of_us < time_us or manifest.model_hash != system.content_hash:
             return False
         (record,) = await self._reader.read_areas(manifest, [area])
         if not record.has_frame or gateway_row in record.silent_gateways:
             return False
         scans = ScanClient(self._shards)
         (used, _), (known, _) = [
-            await scans.fetch_frames(head.model_hash, item, time_us, [area]) for item in (manifest, head)
+            await scans.fetch_frames(system.content_hash, item, time_us, [area]) for item in (manifest, head)
         ]
         return used[area].quantities.tobytes() == known[area].quantities.tobytes()
 
 
-def _list_time_keys(system: System, status_sensor: int) -> list[_TimeKey]:
+def _list_gateways(system: System, status_sensor: int) -> list[int]:
     sensors = system.sensors
     rows = np.flatnonzero(sensors.element_index == sensors.element_index[status_sensor])
     rows = rows[ELEMENT_TYPES[sensors.kind[rows]] == ElementType.BRANCH]
-    return list(product(np.unique(sensors.gateway_index[rows]).tolist(), range(2)))
+    return list(np.unique(sensors.gateway_index[rows]).tolist())

@@ -19,6 +19,7 @@ from gridtwin.telemetry.layout import (
     CONFLICT_BIT,
     DUE_READING_COUNT,
     INTERVAL_COUNT,
+    LATE_BATCH_SHIFT,
     TableArrays,
 )
 from gridtwin.telemetry.marks import add_mark
@@ -69,6 +70,11 @@ def _record_position(
     elif not was_newer:
         times_us[row, 0] = max(times_us[row, 0], time_us + 1)
     times_us[row, position] = max(times_us[row, position], time_us)
+    add_to_buckets(buckets, row, time_us, position)
+
+
+@compile_leaf_kernel
+def add_to_buckets(buckets: RecordArray, row: int, time_us: int, position: int) -> None:
     number = (time_us >> BUCKET_SHIFT) + 1
     index = 0
     while index < BUCKET_COUNT and buckets[row, index]["number"] > number:
@@ -201,6 +207,18 @@ def _add_interval(intervals: Int64Array, gateway: int, from_us: int, until_us: i
     intervals[gateway, first, 1] = until_us
 
 
+@compile_leaf_kernel
+def record_late_batch(batches: Int64Array, time_us: int) -> None:
+    """Insert `time_us` at the front of one gateway's `TableArrays.late_batches`."""
+    sequence_number, end = batches[0, 1] + 1, len(batches) - 1
+    for index in range(len(batches)):
+        if batches[index, 0] >> LATE_BATCH_SHIFT == time_us >> LATE_BATCH_SHIFT:
+            time_us, end = max(time_us, batches[index, 0]), index
+    for index in range(end, 0, -1):
+        batches[index, 0], batches[index, 1] = batches[index - 1, 0], batches[index - 1, 1]
+    batches[0, 0], batches[0, 1] = time_us, sequence_number
+
+
 @compile_kernel
 def create_payload_list() -> Any:
     return List.empty_list(_PAYLOAD_TYPE)
@@ -247,6 +265,7 @@ def add_payload(
                 if header["base_time_us"] < expired_us:
                     late_us = batch_time_us if batch_time_us < expired_us else header["base_time_us"]
                     times_us[gateway, 1] = max(times_us[gateway, 1], late_us)
+                    record_late_batch(table.late_batches[gateway], late_us)
                 if batch_time_us <= area_as_of_us[area]:
                     due_count = _apply_batch(table, payload, offset, 0, area_as_of_us[area], due_count)
                 else:

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from gridtwin.arrays import BoolArray, IndexArray, Int64Array, RecordArray
 from gridtwin.model.frame import NO_AGE_US, Evidence
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position
-from gridtwin.telemetry.evidence import merge_statuses
+from gridtwin.telemetry.evidence import RUN_COUNT, list_run_starts, merge_statuses
 from gridtwin.telemetry.layout import STATUS_LOOKBACK_US, TableArrays, TableLayout
 from gridtwin.telemetry.overrides import SUPPRESSION, LoggedStatus, Override, OverrideIndex
 
@@ -40,6 +40,7 @@ class _Statuses(NamedTuple):
     is_unusable: BoolArray
     record_count: Int64Array
     needs_record: BoolArray
+    buckets: RecordArray
 
     def compute_maxima(self, values: Int64Array | BoolArray) -> RecordArray:
         """Return the maximum of `values` for each report."""
@@ -56,6 +57,8 @@ class CrewReports:
         self._overrides = overrides
         self._logged: Int64Array = np.zeros((len(arrays.position_times_us), 5), np.int64)
         """For each status sensor, `times_us`, `record_count` and `is_unusable` of its newest LoggedStatus."""
+        self._run_starts: Int64Array = np.zeros((len(self._logged), RUN_COUNT, 2), np.int64)
+        """The `run_starts` of the same record, followed by zeros."""
         self._pending: list[tuple[int, LoggedStatus]] = []
         """With their sensor indices, until their area's as-of time reaches their event time."""
 
@@ -75,8 +78,13 @@ class CrewReports:
             if max(item.times_us) > area_as_of_us[layout.gateway_area[layout.sensor_gateway[sensor]]]:
                 self._pending.append((sensor, item))
             else:
-                row = self._logged[layout.status_index[sensor]]
-                row[:] = max(row.tolist(), [*item.times_us, item.record_count, item.is_unusable], key=_get_record_rank)
+                row, run_starts = (array[layout.status_index[sensor]] for array in (self._logged, self._run_starts))
+                padded = [*map(list, item.run_starts), *[[0, 0]] * RUN_COUNT][:RUN_COUNT]
+                row[:], run_starts[:] = max(
+                    (row.tolist(), run_starts.tolist()),
+                    ([*item.times_us, item.record_count, item.is_unusable], padded),
+                    key=lambda record: (_get_record_rank(record[0]), record[1]),
+                )
 
     def create_copies(self, areas: Sequence[int], as_of_us: int, only_unlogged: bool = False) -> list[Override]:
         """Return the reports in `areas` that are not overruled, with the statuses that have followed them, if any."""
@@ -89,7 +97,8 @@ class CrewReports:
         for row in np.flatnonzero(is_selected).tolist():
             sensor_id = self._layout.system.sensors.id[statuses.sensors[row]].decode()
             times_us, record_count = tuple(statuses.times_us[row].tolist()), int(statuses.record_count[row]) + 1
-            record = LoggedStatus(sensor_id, times_us, record_count, bool(statuses.is_unusable[row]))
+            run_starts = list_run_starts(statuses.buckets[row])
+            record = LoggedStatus(sensor_id, times_us, record_count, bool(statuses.is_unusable[row]), run_starts)
             records.setdefault(int(statuses.reports["sensor_index"][row]), []).append(record)
         return [
             replace(item, statuses=tuple(records[item.sensor_index]))
@@ -162,7 +171,9 @@ class CrewReports:
         min_time_us = reports["created_at_us"] - STATUS_LOOKBACK_US * is_confirmed
         logged[logged.max(axis=1) <= min_time_us] = 0  # Of an earlier report.
         times_us, is_unusable = logged[:, :3].copy(), np.zeros(len(sensors), np.bool_)
-        merge_statuses(self._arrays, sensors, times_us, is_unusable)
+        rows = layout.status_index[sensors]
+        buckets = np.take(self._arrays.buckets, rows, axis=0)
+        merge_statuses(self._arrays, sensors, times_us, self._run_starts[rows], buckets, is_unusable)
         is_logged = times_us.max(axis=1) == logged.max(axis=1)
         is_unusable |= is_logged & (logged[:, 4] > 0)
         agreed_us, differed_us = _split_times(times_us, reports)
@@ -176,7 +187,7 @@ class CrewReports:
         needs_record &= newest_us <= as_of_us - LOGGING_AGE_US
         return _Statuses(
             *(start, reports, sensors, times_us, agreed_us * ~is_unusable, differed_us * ~is_unusable),
-            *(newest_us > 0, differed_us > 0, is_unusable, logged[:, 3], needs_record),
+            *(newest_us > 0, differed_us > 0, is_unusable, logged[:, 3], needs_record, buckets),
         )
 
     def _find_operations(self, statuses: _Statuses, is_differing: BoolArray) -> Int64Array:

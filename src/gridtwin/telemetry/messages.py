@@ -54,7 +54,7 @@ class RelayWatermark(msgspec.Struct, frozen=True):
 
 
 class EventTimesRequest(msgspec.Struct, frozen=True):
-    """Answered with the rows of `TableArrays.gateway_event_time_us` for `gateways`."""
+    """Answered, for each gateway, with its `late_batches`, and its `gateway_event_time_us` with sequence number 0."""
 
     gateways: list[int]
     """Rows of the model with `model_hash`."""

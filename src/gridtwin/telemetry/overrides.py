@@ -52,6 +52,8 @@ class LoggedStatus(msgspec.Struct, frozen=True):
     """Of this sensor and crew report, with this record."""
     is_unusable: bool = False
     """Whether the newest of the readings is chatter, or has a copy with a flag or another value."""
+    run_starts: tuple[tuple[int, int], ...] = ()
+    """From `list_run_starts`."""
 
 
 class Override(msgspec.Struct, frozen=True):

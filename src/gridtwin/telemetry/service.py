@@ -329,9 +329,15 @@ class FrameService:
         indices = table.layout.catalog.gateway_index[gateway_key : gateway_key + 1]
         return int(table.intervals[indices[indices >= 0], 0, 1].max(initial=0)) or None
 
-    def _list_event_times(self, request: messages.EventTimesRequest) -> list[list[int]]:
+    def _list_event_times(self, request: messages.EventTimesRequest) -> list[list[list[int]]]:
         table = self._get_complete_table(model_hash=request.model_hash)
-        return list(table.arrays.gateway_event_time_us[request.gateways].tolist())
+        return [
+            [
+                *([time_us, 0] for time_us in table.arrays.gateway_event_time_us[gateway].tolist()),
+                *table.arrays.late_batches[gateway].tolist(),
+            ]
+            for gateway in request.gateways
+        ]
 
     def _list_intervals(self, _: messages.IntervalsRequest) -> list[messages.ReportedIntervals]:
         table = self._get_complete_table()

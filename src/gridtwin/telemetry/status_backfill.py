@@ -21,7 +21,8 @@ from gridtwin.log.replica import Replica
 from gridtwin.model.catalog import get_sensor_keys
 from gridtwin.model.sensors import Quality, Readings
 from gridtwin.protocol.batch import MAX_EVENT_TIME_US
-from gridtwin.telemetry.layout import STATUS_LOOKBACK_US, TableLayout
+from gridtwin.telemetry.apply import record_late_batch
+from gridtwin.telemetry.layout import STATUS_LOOKBACK_US, TableArrays, TableLayout
 from gridtwin.telemetry.messages import STORED_READING_DTYPE, FramesRequest
 from gridtwin.telemetry.scan import EntryScan, scan_readings
 from gridtwin.telemetry.table import TelemetryTable
@@ -99,8 +100,7 @@ class StatusBackfill:
                 try:
                     arguments = layout, scan_unevaluated, reports, start_us, end_us
                     table.add_readings(await asyncio.to_thread(_read_statuses, *arguments))
-                    times_us = table.arrays.gateway_event_time_us  # For the review of late flows.
-                    np.maximum(times_us, scanned.arrays.gateway_event_time_us, out=times_us)
+                    _merge_event_times(table.arrays, scanned.arrays)
                     return
                 except (OSError, DataDeletedError, UnavailableError) as error:
                     logger.warning("status_backfill_failed", error=str(error))
@@ -116,6 +116,13 @@ def intersect_cuts(replica: Replica, cuts: Sequence[bytes]) -> dict[int, int]:
     except DataDeletedError:
         return {}
     return {key: min(counts.get(key, 0) for counts in resolved) for key in resolved[0]}
+
+
+def _merge_event_times(target: TableArrays, source: TableArrays) -> None:
+    """Add the times at which the review of late flows tests crew reports."""
+    np.maximum(target.gateway_event_time_us, source.gateway_event_time_us, out=target.gateway_event_time_us)
+    for gateway, index in np.argwhere(source.late_batches[:, :, 0])[::-1].tolist():
+        record_late_batch(target.late_batches[gateway], source.late_batches[gateway, index, 0])
 
 
 def _find_newest_time(layout: TableLayout, scan: EntryScan, areas: Sequence[int], start_us: int, end_us: int) -> int:

@@ -59,6 +59,7 @@ async def copy_table(
         old_gateways = old_catalog.gateway_index[layout.catalog.gateway_key[gateways]]
         table.intervals[gateways] = source.intervals[old_gateways]
         table.arrays.gateway_event_time_us[gateways] = old.gateway_event_time_us[old_gateways]
+        table.arrays.late_batches[gateways] = old.late_batches[old_gateways]
         table.area_as_of_us[area] = source.area_as_of_us[area]
         await asyncio.sleep(0)
     table.newest_event_time_us = source.newest_event_time_us
