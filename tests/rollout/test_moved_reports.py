@@ -86,3 +86,17 @@ async def test_the_first_version_after_a_move_does_not_revive_the_report(cluster
         update = await cluster.client.get_update(version=update.version + 1)
     state = await cluster.client.request_json("GET", "/v1/state", {"version": update.version})
     assert next(item for item in state["breakers"] if item["id"] == breaker_id)["position"]["value"] != "open"
+
+
+@pytest.mark.parametrize("cluster", [2], indirect=True)
+async def test_a_move_without_the_old_shard_does_not_revive_a_report(cluster, small_system, monkeypatch):  # noqa: F811
+    update = first_update = await cluster.client.get_update()
+    kill_old_shard_before_activation(cluster, monkeypatch)
+    breaker_id = await move_after_late_operation(cluster, small_system, monkeypatch)
+    await asyncio.to_thread(cluster.supervisor.wait_until_ready)
+    await cluster.wait_for_later_state()
+    while update.model_hash == first_update.model_hash:
+        update = await cluster.client.get_update(version=update.version + 1)
+    for version in range(update.version, (await cluster.client.get_status()).version + 1):
+        state = await cluster.client.request_json("GET", "/v1/state", {"version": version})
+        assert next(item for item in state["breakers"] if item["id"] == breaker_id)["position"]["value"] != "open"

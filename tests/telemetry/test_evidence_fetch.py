@@ -20,7 +20,7 @@ async def test_a_fetch_waits_for_a_slow_local_disk(tmp_path, monkeypatch):
         monkeypatch.setattr(replica.store, "write_entries", lambda entries: can_write.wait() and write_entries(entries))
         shards = MagicMock(shard_count=1, call=AsyncMock(return_value=[report]))
         fetcher = moved_reports.EvidenceFetcher(replica, shards, MagicMock(newest_gateway_keys={}), table)
-        fetcher._old_shards = {0: 0}
+        fetcher._old_areas = {0: 0}
 
         async def count_delivered_entries():
             await fetcher.fetch_evidence([report])

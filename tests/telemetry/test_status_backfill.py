@@ -11,6 +11,7 @@ from gridtwin.log.cuts import encode_cut
 from gridtwin.log.entries import StreamKind
 from gridtwin.model.frame import Evidence
 from gridtwin.telemetry.columns import decode_columns, split_frames
+from gridtwin.telemetry.initial_statuses import log_initial_statuses
 from gridtwin.telemetry.messages import FramesRequest
 from gridtwin.telemetry.overrides import MAX_OVERRIDE_DURATION_US, Override, encode_override
 from gridtwin.telemetry.service import FrameService
@@ -91,6 +92,19 @@ async def test_a_status_that_a_catch_up_has_omitted_is_read(shard, monkeypatch):
     for stream_id, count in shard.replica.resolve_cut(cut).items():
         publisher.publish_segment(stream_id, 0, count, [])
     assert await fetch_evidence(service, previous_cut) == Evidence.CONFLICT
+
+
+@pytest.mark.parametrize(("position", "expected"), [(CLOSED, Evidence.CONFLICT), (OPEN, Evidence.OVERRIDE)])
+async def test_a_status_that_release_0_3_0_has_evaluated_is_logged_once(shard, tmp_path, position, expected):
+    await shard.append_reading("cb-periodic", -950, CLOSED)
+    await shard.append_reading("cb-periodic", -800, position)
+    previous_cut = await shard.append_reading("v-far", 0, 1.0)
+    service = await shard.start_service()
+    assert await fetch_evidence(service, previous_cut) == Evidence.OVERRIDE
+    await log_initial_statuses(service, shard.replica, tmp_path)
+    await log_initial_statuses(None, None, tmp_path)
+    await wait_until(lambda: shard.replica.get_cut() != previous_cut)
+    assert await fetch_evidence(await shard.start_service(), previous_cut) == expected
 
 
 async def test_a_replica_reads_nothing_if_versions_have_continued(shard, monkeypatch):

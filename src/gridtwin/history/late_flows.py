@@ -166,7 +166,9 @@ class LateFlowReviewer:
             await asyncio.sleep(REVIEW_INTERVAL_S / 4)
         return head
 
-    async def _has_version_used(self, system: System, head: Manifest, area: int, gateway_row: int, time_us: int) -> bool:
+    async def _has_version_used(
+        self, system: System, head: Manifest, area: int, gateway_row: int, time_us: int
+    ) -> bool:
         """Whether the last version before the expiry of the readings at `time_us` had them all."""
         manifest = await self._reader.find_version_as_of(time_us + MAX_READING_AGE_US, head)
         if manifest is None or manifest.as_of_us < time_us or manifest.model_hash != system.content_hash:

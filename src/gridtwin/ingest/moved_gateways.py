@@ -23,11 +23,13 @@ from gridtwin.protocol.batch import (
     HEADER_DTYPE,
     HEADER_SIZE,
     MAX_CLOCK_LEAD_US,
+    MAX_EVENT_TIME_US,
     READING_DTYPE,
     Batch,
     create_batches,
     encode_batch,
 )
+from gridtwin.telemetry.layout import ANALOG_INTEGRITY_INTERVAL_US
 from gridtwin.telemetry.queries import TelemetryQueries
 
 COPY_TIMEOUT_S = 2.0
@@ -76,49 +78,68 @@ class BatchCopier:
         activation_us: int,
         closed_at_us: int,
         get_active_system: Callable[[], System],
+        cut: bytes | None = None,
     ) -> None:
-        """Copy the readings of `earlier_keys` that states from `activation_us` on can use to the keys in `points`.
+        """Copy the readings of `earlier_keys` that affect states from `activation_us` on to all later keys.
 
         A log node acknowledges under the earlier key until it learns of the activation, at `closed_at_us`.
+        `cut`, if given, contains all of those readings, and spares the scan the later entries.
         """
         max_age_us = int((await asyncio.to_thread(compute_max_reading_age_us, points.catalog.system.sensors)).max())
         start_us = min(activation_us, closed_at_us) - max_age_us
         end_us = closed_at_us + MAX_CLOCK_LEAD_US + 1
+        # A reading that is marked FUTURE voids its resent copy for as long as that could count.
+        future_start_us = start_us - ANALOG_INTEGRITY_INTERVAL_US - MAX_CLOCK_LEAD_US
+        for time_range, quality in (((start_us, end_us), 0), ((future_start_us, MAX_EVENT_TIME_US), Quality.FUTURE)):
+            await self._forward_range(points, earlier_keys, time_range, int(quality), get_active_system, cut)
+
+    async def _forward_range(
+        self,
+        points: GatewayPoints,
+        earlier_keys: list[int],
+        time_range: tuple[int, int],
+        required_quality: int,
+        get_active_system: Callable[[], System],
+        cut: bytes | None,
+    ) -> None:
         queries = TelemetryQueries(points.catalog.system, self._shards)
-        catalog = queries.catalog
+        catalog = points.catalog
         point_index = await asyncio.to_thread(lambda: catalog.point_index)
         sensors, after = np.concatenate([catalog.sensor_key[catalog.get_points(key)] for key in earlier_keys]), None
         while len(sensors):
-            if queries.catalog.system is not get_active_system():  # Log nodes refuse a scan for an earlier model.
-                queries = TelemetryQueries(get_active_system(), self._shards)
+            if points.catalog.system is not get_active_system():  # Log nodes refuse a scan for an earlier model.
+                points = await asyncio.to_thread(GatewayPoints, get_active_system())
+                queries = TelemetryQueries(points.catalog.system, self._shards)
             try:
                 page = await queries.read_readings(
-                    sensors.tolist(), start_us, end_us, FORWARD_PAGE_READING_COUNT, after
+                    sensors.tolist(), *time_range, FORWARD_PAGE_READING_COUNT, after, cut
                 )
-                page_points = point_index[page.readings["sensor_index"]]
+                readings = page.readings[page.readings["quality"] & required_quality == required_quality]
+                page_points = point_index[readings["sensor_index"]]
                 keys = catalog.get_gateway_keys(page_points)
                 for key in np.unique(keys).tolist():
                     wire_index = page_points[keys == key] - catalog.point_start[key]
-                    await self._append_to_newest_key(points, key, wire_index, page.readings[keys == key])
+                    await self._append_to_later_keys(points, key, wire_index, readings[keys == key])
             except UnavailableError as error:
                 await asyncio.sleep(max(error.retry_after_s, FORWARD_RETRY_DELAY_S))
             except GridtwinError as error:
                 logger.error("readings_not_forwarded", gateway_keys=earlier_keys, error=str(error))
                 return
             else:
-                if (after := page.next_after) is None:
+                if points.catalog.system is get_active_system() and (after := page.next_after) is None:
                     return
 
-    async def _append_to_newest_key(
+    async def _append_to_later_keys(
         self, points: GatewayPoints, earlier_key: int, wire_index: IndexArray, readings: RecordArray
     ) -> None:
         gateways, times_us = points.catalog.gateways, readings["event_time_us"]
-        key = points.gateway_keys[gateways.id[earlier_key].decode()]
+        keys = np.flatnonzero(gateways.id == gateways.id[earlier_key])
         batches = create_batches(wire_index, times_us, readings["value"], readings["quality"])
-        payload = b"".join(_create_copy(points, _encode_counted_batch(batch), 0, key) for batch in batches)
-        request = EarlierBatches(payload, int(times_us.min()), int(times_us.max()))
-        shard = int(gateways.area[key]) % self._shards.shard_count
-        await self._shards.call(shard, request, types.NoneType, COPY_TIMEOUT_S, channel="copies")
+        for key in keys[keys > earlier_key][::-1].tolist():
+            payload = b"".join(_create_copy(points, _encode_counted_batch(batch), 0, key) for batch in batches)
+            request = EarlierBatches(payload, int(times_us.min()), int(times_us.max()))
+            shard = int(gateways.area[key]) % self._shards.shard_count
+            await self._shards.call(shard, request, types.NoneType, COPY_TIMEOUT_S, channel="copies")
 
 
 def _encode_counted_batch(batch: Batch) -> bytearray:

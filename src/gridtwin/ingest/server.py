@@ -49,7 +49,7 @@ from gridtwin.rollout.per_model import PerModel
 from gridtwin.runtime.config import Address, ClusterConfig
 from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.rate_limits import RateLimit, RateLimiter
-from gridtwin.telemetry.override_keys import convert_from_stored, get_override_area
+from gridtwin.telemetry.override_keys import convert_from_stored, get_override_area, list_later_keys
 from gridtwin.telemetry.overrides import MAX_OVERRIDE_DURATION_US, encode_override, validate_override
 
 HELLO_LIMIT = RateLimit("gateway_connections", 10, 500, "connections")
@@ -242,14 +242,21 @@ class IngestServer:
         self.start_forwarding(previous, points, self._context.models.active_since_us or now_us, now_us)
 
     def start_forwarding(
-        self, previous: PointCatalog, points: GatewayPoints, activation_us: int, closed_at_us: int
+        self,
+        previous: PointCatalog,
+        points: GatewayPoints,
+        activation_us: int,
+        closed_at_us: int,
+        cut: bytes | None = None,
     ) -> None:
         """Forward the readings of this shard's gateways that the change from `previous` to `points` has moved."""
         is_local = points.catalog.gateways.area % self._context.config.shard_count == self._replica.shard
         previous_keys = previous.newest_gateway_keys.items()
         if keys := [key for name, key in previous_keys if is_local[key] and points.gateway_keys[name] != key]:
             task = asyncio.create_task(
-                self._copier.forward_readings(points, keys, activation_us, closed_at_us, lambda: self._context.system)
+                self._copier.forward_readings(
+                    points, keys, activation_us, closed_at_us, lambda: self._context.system, cut
+                )
             )
             self._forward_tasks.add(task)
             task.add_done_callback(self._forward_tasks.discard)
@@ -382,6 +389,8 @@ class IngestServer:
         is_withdrawal = override.expires_at_us == override.created_at_us
         if (local := convert_from_stored(catalog, override)) is not None:
             validate_override(catalog.system, local)
+        elif request.is_copy and list_later_keys(catalog, override.sensor_index):
+            pass  # Past states read the keys that a moved gateway has had.
         elif not (is_withdrawal and 0 <= override.sensor_index < len(catalog)):  # A retired sensor may return.
             self._refuse_unknown(InvalidInputError(f"sensor_index={override.sensor_index} is not in the model"))
         shard = get_override_area(catalog, override) % self._context.config.shard_count

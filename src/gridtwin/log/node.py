@@ -14,6 +14,7 @@ from gridtwin.log.service import LogService
 from gridtwin.rollout.move_recovery import MoveRecovery
 from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.process import retain_freed_memory
+from gridtwin.telemetry.initial_statuses import log_initial_statuses
 from gridtwin.telemetry.service import FrameService
 
 THREAD_SWITCH_INTERVAL_S = 0.0005
@@ -42,6 +43,8 @@ async def run_node(context: NodeContext) -> None:
             recovery = MoveRecovery(context, replica, frame_service, ingest_server)
             await recovery.load_progress()
             group.create_task(recovery.run())
+            group.create_task(recovery.copy_to_earlier_keys())
+            group.create_task(log_initial_statuses(frame_service, replica, context.data_directory))
             context.set_ready()
 
     codec = ParquetCodec(context.models.locate_active_model, context.data_directory.parent)

@@ -61,6 +61,8 @@ class CrewReports:
         """The `run_starts` of the same record, followed by zeros."""
         self._pending: list[tuple[int, LoggedStatus]] = []
         """With their sensor indices, until their area's as-of time reaches their event time."""
+        self.withheld: set[tuple[int, int]] = set()
+        """`sensor_index` and `created_at_us` of the moved reports whose old shard cannot provide its evidence."""
 
     def list_breaker_sensors(self, report: Override) -> list[int]:
         groups, breaker = self._layout.breaker_groups, self._layout.system.sensor_target_index[report.sensor_index]
@@ -106,6 +108,12 @@ class CrewReports:
             if item.position and item.sensor_index in records
         ]
 
+    def select_silent_reports(self, areas: Sequence[int], as_of_us: int, start_us: int) -> RecordArray:
+        """Return each report from before `start_us`, once for each sensor without a good reading since then."""
+        reports = self._select_reports(self._overrides.select_active_rows(as_of_us), areas, as_of_us)
+        statuses = self._merge_statuses(reports[reports["created_at_us"] < start_us], as_of_us)
+        return np.compress(statuses.times_us.max(axis=1) < start_us, statuses.reports)
+
     def apply_reports(self, breakers: RecordArray, areas: IndexArray, as_of_us: int, overrides: RecordArray) -> None:
         """Update the evidence in `breakers`, which has the rows of the ascending `areas`."""
         layout, reports = self._layout, self._select_reports(overrides, areas, as_of_us)
@@ -143,6 +151,8 @@ class CrewReports:
         # Beyond MAX_RECORD_COUNT, a sensor that has differed may have done so again before the lookback.
         is_unlogged = is_used & (statuses.record_count >= MAX_RECORD_COUNT) & statuses.has_differed
         is_applied &= ~statuses.compute_maxima(is_unlogged) | (agreed_us >= as_of_us - STATUS_LOOKBACK_US)
+        if self.withheld:
+            is_applied &= [item not in self.withheld for item in reports[["sensor_index", "created_at_us"]].tolist()]
         breakers["change_age_us"][rows[is_applied & is_different]] = NO_AGE_US
         rows, reports = rows[is_applied], reports[is_applied]
         breakers["position"][rows] = reports["position"]

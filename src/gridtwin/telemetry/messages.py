@@ -84,6 +84,8 @@ class ReportEvidenceRequest(msgspec.Struct, frozen=True):
     """Answered with `list_report_evidence` of the table for `model_hash`, with sensor keys."""
 
     model_hash: str
+    area: int
+    """The request is refused unless the evidence of this area is complete, or has been forwarded."""
 
 
 class ReadingsRequest(CancellableRequest, frozen=True):

@@ -1,10 +1,12 @@
 """Fetches the evidence against a moving gateway's crew reports from its old shard, before a frame relies on them."""
 
 import asyncio
+import time
 from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from gridtwin.errors import GridtwinError
 from gridtwin.log.client import ShardClient
 from gridtwin.log.cuts import encode_cut
 from gridtwin.log.replica import Replica
@@ -16,38 +18,68 @@ from gridtwin.telemetry.status_records import append_override
 from gridtwin.telemetry.table import TelemetryTable
 
 FETCH_TIMEOUT_S = 1.0
+FETCH_INTERVAL_S = 0.2
+MAX_ACTIVATION_SKEW_S = 2.0
+"""The old shard can acknowledge readings for this long after this node's activation."""
 
 
 class EvidenceFetcher:
-    """For a table that is prepared, but not active yet. Afterwards, the old shard forwards the evidence."""
+    """For a new table, until just after its activation. Afterwards, the old shard forwards the evidence."""
 
     def __init__(self, replica: Replica, shards: ShardClient, previous: PointCatalog, table: TelemetryTable) -> None:
         self._replica, self._shards = replica, shards
         self._previous_hash, self._table = previous.system.content_hash, table
         catalog = table.layout.catalog
-        self._old_shards = {
-            int(catalog.gateway_index[new_key]): int(previous.gateways.area[key]) % shards.shard_count
+        self._old_areas = {
+            int(catalog.gateway_index[new_key]): int(previous.gateways.area[key])
             for name, key in previous.newest_gateway_keys.items()
             if (new_key := catalog.newest_gateway_keys.get(name, key)) != key
         }
         """By the row of each gateway that moves."""
         self._appended: set[Override] = set()
+        self.blocks_frames = True
+        """Whether each frame needs `fetch_evidence`, because `complete_evidence` has no result yet."""
 
     def select_reports(self, areas: Sequence[int], as_of_us: int) -> list[Override]:
         """Return the crew reports of the gateways that move into `areas`."""
         layout = self._table.layout
         return [
             item
-            for item in (self._table.overrides.select_active(as_of_us) if self._old_shards else ())
-            if (gateway := int(layout.sensor_gateway[item.sensor_index])) in self._old_shards
+            for item in (self._table.overrides.select_active(as_of_us) if self._old_areas else ())
+            if (gateway := int(layout.sensor_gateway[item.sensor_index])) in self._old_areas
             if item.position and not item.overruled_at_us and layout.gateway_area[gateway] in areas
         ]
 
+    def _get_old_area(self, report: Override) -> int:
+        return self._old_areas[int(self._table.layout.sensor_gateway[report.sensor_index])]
+
+    async def complete_evidence(self, reports: list[Override]) -> None:
+        """Call this at the activation. Each of `reports` is withheld while the last fetch for it has failed."""
+        deadline_s, withheld = time.monotonic() + MAX_ACTIVATION_SKEW_S, self._table.crew_reports.withheld
+
+        async def poll_area(area: int) -> None:
+            selected = [item for item in reports if self._get_old_area(item) == area]
+            identities, is_complete = {(item.sensor_index, item.created_at_us) for item in selected}, False
+            while not is_complete:
+                start_s = time.monotonic()
+                try:
+                    await self.fetch_evidence(selected)
+                    withheld.difference_update(identities)
+                    is_complete = start_s >= deadline_s
+                except GridtwinError:
+                    withheld.update(identities)
+                unpolled_areas.discard(area)
+                self.blocks_frames = bool(unpolled_areas)
+                await asyncio.sleep(FETCH_INTERVAL_S)
+
+        unpolled_areas = set(map(self._get_old_area, reports))
+        await asyncio.gather(*map(poll_area, unpolled_areas))
+
     async def fetch_evidence(self, reports: list[Override]) -> None:
         """Return once the log and the table have it. Raise UnavailableError if an old shard does not answer."""
-        layout, request = self._table.layout, ReportEvidenceRequest(self._previous_hash)
-        records: list[Override] = []
-        for shard in {self._old_shards[int(layout.sensor_gateway[item.sensor_index])] for item in reports}:
+        layout, records = self._table.layout, list[Override]()
+        for old_area in set(map(self._get_old_area, reports)):
+            shard, request = old_area % self._shards.shard_count, ReportEvidenceRequest(self._previous_hash, old_area)
             records += await self._shards.call(shard, request, list[Override], FETCH_TIMEOUT_S, hedge_delay_s=0.1)
         # The copy of any other report could revive it, if this change is abandoned and the report is withdrawn.
         identities, copies = {(item.sensor_index, item.created_at_us) for item in reports}, set()

@@ -47,12 +47,22 @@ def translate_override(catalog: PointCatalog, stored: Override) -> Override | No
 
 def list_later_keys(catalog: PointCatalog, sensor_key: int) -> list[int]:
     """Return the keys that the sensor has got by the later moves of its gateway, oldest first."""
+    return _list_moved_keys(catalog, sensor_key, is_later=True)
+
+
+def list_earlier_keys(catalog: PointCatalog, sensor_key: int) -> list[int]:
+    """Return the keys that the sensor had before the earlier moves of its gateway."""
+    return _list_moved_keys(catalog, sensor_key, is_later=False)
+
+
+def _list_moved_keys(catalog: PointCatalog, sensor_key: int, is_later: bool) -> list[int]:
     if not 0 <= sensor_key < len(catalog):
         return []
     gateway_key, ids = get_gateway_key(catalog, sensor_key), catalog.gateways.id
-    gateway_keys = gateway_key + 1 + np.flatnonzero(ids[gateway_key + 1 :] == ids[gateway_key])
-    wire_index = catalog.point_index[sensor_key] - catalog.point_start[gateway_key]
-    return list(catalog.sensor_key[catalog.point_start[gateway_keys] + wire_index].tolist())
+    gateway_keys = np.flatnonzero(ids == ids[gateway_key])
+    gateway_keys = gateway_keys[gateway_keys > gateway_key if is_later else gateway_keys < gateway_key]
+    points = catalog.point_start[gateway_keys] + catalog.point_index[sensor_key] - catalog.point_start[gateway_key]
+    return list(catalog.sensor_key[points[points < catalog.point_start[gateway_keys + 1]]].tolist())
 
 
 def find_moved_row(catalog: PointCatalog, sensor_key: int) -> int | None:

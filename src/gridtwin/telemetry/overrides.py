@@ -241,6 +241,11 @@ class OverrideIndex:
         later = (item for items in self._logged.values() for item in items if item.created_at_us > as_of_us)
         return sorted(later, key=cmp_to_key(_compare_overrides))
 
+    def select_marked(self) -> list[Override]:
+        """Return every marked copy of a crew report, also of those that have ended."""
+        records = (item for items in self._logged.values() for item in items)
+        return [item for item in records if item.overruled_at_us or item.disputed_at_us]
+
     def list_suppressions(self, sensor_index: int) -> list[Override]:
         """Return also those that have ended. Each expires at the latest when the next record replaces it."""
         items = sorted(self._logged.get(("suppression", sensor_index), ()), key=cmp_to_key(_compare_overrides))

@@ -81,12 +81,13 @@ class TelemetryQueries:
         end_us: int,
         limit: int,
         after: PageCursor | None = None,
+        cut: bytes | None = None,
     ) -> ReadingPage:
         """Return up to `limit` identities in [start_us, end_us), with all that was acknowledged before.
 
-        `sensors` are keys, which may be those of retired sensors.
+        `sensors` are keys, which may be those of retired sensors. With `cut`, they must all be on its shard.
         """
-        page = await self._read_stored_page(sensors, start_us, end_us, limit, after)
+        page = await self._read_stored_page(sensors, start_us, end_us, limit, after, cut)
         if not has_moved_gateway(self.catalog, np.asarray(sensors, np.int64)):
             return page
         earlier = page.readings[:0]
@@ -109,6 +110,7 @@ class TelemetryQueries:
         end_us: int,
         limit: int,
         after: PageCursor | None = None,
+        cut: bytes | None = None,
     ) -> ReadingPage:
         _validate_time_range(start_us, end_us)
         if not 1 <= limit <= messages.MAX_PAGE_READING_COUNT:
@@ -128,6 +130,7 @@ class TelemetryQueries:
                 end_us,
                 shard_limit,
                 identity,
+                cut,
                 point_count=len(self.catalog),
                 after_value_bits=value_bits,
             )
@@ -207,10 +210,10 @@ class TelemetryQueries:
         validate_override(self._system, override)
         await self.append_stored_override(convert_to_stored(self._system, override))
 
-    async def append_stored_override(self, stored: Override) -> None:
-        """`stored` has a sensor key. That of a withdrawal may be retired."""
+    async def append_stored_override(self, stored: Override, is_copy: bool = False) -> None:
+        """`stored` has a sensor key. That of a withdrawal, or of a moved sensor's copy, may be retired."""
         shard = get_override_area(self.catalog, stored) % self._shards.shard_count
-        await self._shards.call(shard, OverrideRequest(stored), types.NoneType, OVERRIDE_TIMEOUT_S)
+        await self._shards.call(shard, OverrideRequest(stored, is_copy), types.NoneType, OVERRIDE_TIMEOUT_S)
 
     async def list_sensor_overrides(
         self, sensor_index: int, as_of_us: int, selection: OverrideSelection = "active"

@@ -28,7 +28,7 @@ from gridtwin.telemetry.live_table import LiveTable
 from gridtwin.telemetry.moved_reports import EvidenceFetcher
 from gridtwin.telemetry.override_keys import convert_to_stored, has_gateway_left
 from gridtwin.telemetry.overrides import Override
-from gridtwin.telemetry.queries import TelemetryQueries
+from gridtwin.telemetry.queries import CoalescingQueries, TelemetryQueries
 from gridtwin.telemetry.scan import EntryScan, compute_digests, read_reading_page
 from gridtwin.telemetry.scan_pacing import ScanPacer
 from gridtwin.telemetry.status_backfill import StatusBackfill
@@ -93,7 +93,12 @@ class FrameService:
             on_release=self._release_table,
         )
         self._active_table = table
+        self._queries: TelemetryQueries | None = None
         self._forward_tasks: set[asyncio.Task[None]] = set()
+        self._fetch_task: asyncio.Task[None] | None = None
+        self.cancelled_forwarding_count = 0
+        self.has_forwarded: Callable[[], bool] = lambda: False
+        """Whether the forwarding for every activation so far is durable."""
         self._fetchers: dict[LiveTable, EvidenceFetcher] = {}
         self._tables = [table]
         """Those of `models`, and the one that is being prepared."""
@@ -107,6 +112,10 @@ class FrameService:
         self._backfill = StatusBackfill(replica, self._areas)
         self._recorder = StatusRecorder(replica)
         warm_up_kernels()
+
+    @property
+    def areas(self) -> list[int]:
+        return self._areas
 
     @cached_property
     def _shards(self) -> ShardClient:
@@ -195,16 +204,29 @@ class FrameService:
 
     def _activate_table(self, live: LiveTable) -> None:
         previous, self._active_table = self._active_table, live
-        self._fetchers.pop(live, None)
+        self._queries = None
+        if self._fetch_task is not None:
+            self._fetch_task.cancel()
+        if (fetcher := self._fetchers.get(live)) is not None:
+            reports = fetcher.select_reports(self._areas, self._context.clock.get_time_us())
+            self._fetch_task = asyncio.create_task(fetcher.complete_evidence(reports))
+            self._fetch_task.add_done_callback(lambda _: self._fetchers.pop(live, None))
         old, new = previous.layout.catalog, live.layout.catalog
         has_moved = has_gateway_left(old, new, self._areas)
         if previous.table is not None and has_moved and previous.table.overrides.select_unexpired(0):
             self._tables.append(previous)  # It follows the log after `models` has released it.
-            queries = TelemetryQueries(new.system, self._shards)
-            task = asyncio.create_task(forward_report_evidence(previous.table, self._areas, queries))
+            task = asyncio.create_task(forward_report_evidence(previous.table, self._areas, self.get_active_queries))
             self._forward_tasks.add(task)
             task.add_done_callback(self._forward_tasks.discard)
             task.add_done_callback(lambda _: self._release_table(previous))
+
+    def get_active_queries(self) -> TelemetryQueries:
+        if self._queries is None or self._queries.catalog.system is not self.models.active.layout.system:
+            self._queries = CoalescingQueries(self.models.active.layout.system, self._shards)
+        return self._queries
+
+    def has_evaluated_omissions(self, counts: dict[int, int]) -> bool:
+        return self._backfill.has_evaluated_omissions(counts)
 
     @property
     def is_forwarding(self) -> bool:
@@ -219,7 +241,7 @@ class FrameService:
 
     async def _rebuild_tables(self) -> None:
         for task in self._forward_tasks:
-            task.cancel()  # Its table is invalid too.
+            self.cancelled_forwarding_count += task.cancel()  # Its table is invalid too.
         for table in list(self.models.values.values()):
             self._record_omission()
             await self._rebuild_table(table)
@@ -267,6 +289,7 @@ class FrameService:
             self._extend_lag(notice)
             self._notify_peers(notice)
         fetcher = self._fetchers.get(self.models.values.get(request.model_hash, self.models.active))
+        fetcher = fetcher if fetcher is not None and fetcher.blocks_frames else None
         if fetcher is None and all(self._replica.contains_cut(cut) for cut in request.previous_cuts):
             return self._build_frames(request)
         return self._build_frames_after_cuts(request, fetcher)
@@ -362,10 +385,12 @@ class FrameService:
         await self._replica.wait_until_complete(COMPLETENESS_TIMEOUT_S)
         for live in self._tables:
             if (system := live.layout.system).content_hash == request.model_hash:
-                if live.table is None:
+                if live.table is None or not self._backfill.has_readings(live.table, request.area):
                     raise UnavailableError(f"log node {self._context.node.name} is rebuilding its table")
                 return [convert_to_stored(system, item) for item in list_report_evidence(live.table, self._areas)]
-        return []  # This node has activated a later model, and forwards the evidence.
+        if not self.has_forwarded():
+            raise UnavailableError(f"log node {self._context.node.name} has not forwarded its evidence yet")
+        return []
 
     def _require_current_selection(self, point_count: int | None) -> None:
         if point_count is not None and point_count < len(self.models.active.layout.catalog):

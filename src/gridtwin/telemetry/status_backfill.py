@@ -43,6 +43,8 @@ class StatusBackfill:
         self._scans: weakref.WeakKeyDictionary[TelemetryTable, dict[int, asyncio.Task[None]]]
         self._scans = weakref.WeakKeyDictionary()
         """For each table, by the sensor index of the crew report."""
+        self._complete_areas: weakref.WeakKeyDictionary[TelemetryTable, set[int]] = weakref.WeakKeyDictionary()
+        """For each table, the areas that have passed `require_readings` since the last omission."""
 
     def record_omission(self, now_us: int) -> None:
         """Declare that the tables may lack visible readings that are older than STATUS_LOOKBACK_US."""
@@ -50,24 +52,42 @@ class StatusBackfill:
         for task in (task for tasks in self._scans.values() for task in tasks.values()):
             task.cancel()
         self._scans.clear()
+        self._complete_areas.clear()
 
     def record_event_time(self, newest_event_time_us: int) -> None:
         if self._recent_counts is None and newest_event_time_us >= self._complete_from_us + STATUS_LOOKBACK_US:
             self._recent_counts = intersect_cuts(self._replica, [self._replica.get_cut()]) or None
 
+    def has_evaluated_omissions(self, counts: dict[int, int]) -> bool:
+        """Return whether a version whose cut has `counts` has evaluated every reading that the tables may lack."""
+        recent_counts = self._recent_counts
+        return recent_counts is not None and all(counts.get(key, 0) >= count for key, count in recent_counts.items())
+
+    def has_readings(self, table: TelemetryTable, area: int) -> bool:
+        """Return whether `table` is known to have the readings for the crew reports in `area`."""
+        as_of_us = int(table.area_as_of_us.max())
+        return area in self._complete_areas.get(table, ()) or not len(self._select_reports(table, [area], as_of_us))
+
     def require_readings(self, table: TelemetryTable, request: FramesRequest) -> None:
         """Raise UnavailableError until `table` has the readings for the crew reports in `request.areas`."""
-        reports, layout = table.overrides.select_active_rows(request.as_of_us), table.layout
+        if len(reports := self._select_reports(table, request.areas, request.as_of_us)):
+            counts = intersect_cuts(self._replica, request.previous_cuts)
+            if not self.has_evaluated_omissions(counts):
+                self._require_scans(table, request, reports, counts)
+            self._complete_areas.setdefault(table, set()).update(request.areas)
+
+    def _select_reports(self, table: TelemetryTable, areas: Sequence[int], as_of_us: int) -> RecordArray:
+        """Return the reports that omitted readings may contradict."""
+        reports, layout = table.overrides.select_active_rows(as_of_us), table.layout
         if not len(reports):
-            return
-        is_relevant = np.isin(layout.gateway_area[layout.sensor_gateway[reports["sensor_index"]]], request.areas)
+            return reports
+        is_relevant = np.isin(layout.gateway_area[layout.sensor_gateway[reports["sensor_index"]]], areas)
         is_relevant &= (reports["position"] >= 0) & (reports["overruled_at_us"] == 0)
-        reports = reports[is_relevant & (reports["created_at_us"] < self._complete_from_us)]
-        if not len(reports):
-            return
-        counts, recent_counts = intersect_cuts(self._replica, request.previous_cuts), self._recent_counts
-        if recent_counts is not None and all(counts.get(key, 0) >= count for key, count in recent_counts.items()):
-            return
+        return np.compress(is_relevant & (reports["created_at_us"] < self._complete_from_us), reports)
+
+    def _require_scans(
+        self, table: TelemetryTable, request: FramesRequest, reports: RecordArray, counts: dict[int, int]
+    ) -> None:
         tasks = self._scans.setdefault(table, {})
         if len(unscanned := reports[~np.isin(reports["sensor_index"], list(tasks))]):
             task = asyncio.create_task(self._add_readings(table, unscanned, counts))
@@ -99,7 +119,7 @@ class StatusBackfill:
             while True:
                 try:
                     arguments = layout, scan_unevaluated, reports, start_us, end_us
-                    table.add_readings(await asyncio.to_thread(_read_statuses, *arguments))
+                    table.add_readings(await asyncio.to_thread(read_statuses, *arguments))
                     _merge_event_times(table.arrays, scanned.arrays)
                     return
                 except (OSError, DataDeletedError, UnavailableError) as error:
@@ -145,7 +165,7 @@ def _find_newest_time(layout: TableLayout, scan: EntryScan, areas: Sequence[int]
     return times_us[bisect.bisect_left(times_us, True, low + 1, high, key=is_after_readings) - 1]
 
 
-def _read_statuses(layout: TableLayout, scan: EntryScan, reports: RecordArray, start_us: int, end_us: int) -> Readings:
+def read_statuses(layout: TableLayout, scan: EntryScan, reports: RecordArray, start_us: int, end_us: int) -> Readings:
     """Return the readings of every sensor of the breakers of `reports`, except those that are marked FUTURE."""
     catalog, target_index = layout.catalog, layout.system.sensor_target_index
     sensors = np.flatnonzero(layout.is_breaker & np.isin(target_index, target_index[reports["sensor_index"]]))

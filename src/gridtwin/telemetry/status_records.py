@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import structlog
 from msgspec.structs import replace
@@ -10,8 +10,8 @@ from msgspec.structs import replace
 from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.log.entries import EntryId, StreamKind
 from gridtwin.log.replica import Replica
-from gridtwin.telemetry.override_keys import convert_to_stored, find_moved_row
-from gridtwin.telemetry.overrides import MAX_OVERRIDE_DURATION_US, Override, encode_override
+from gridtwin.telemetry.override_keys import convert_to_stored, list_earlier_keys, list_later_keys
+from gridtwin.telemetry.overrides import MAX_OVERRIDE_DURATION_US, Override, encode_override, get_target_sensor
 from gridtwin.telemetry.queries import TelemetryQueries
 from gridtwin.telemetry.table import TelemetryTable
 
@@ -65,9 +65,12 @@ def list_report_evidence(table: TelemetryTable, areas: Sequence[int]) -> list[Ov
 
 
 async def forward_report_evidence(
-    table: TelemetryTable, areas: Sequence[int], queries: TelemetryQueries, duration_s: float = FORWARD_DURATION_S
+    table: TelemetryTable,
+    areas: Sequence[int],
+    get_active_queries: Callable[[], TelemetryQueries],
+    duration_s: float = FORWARD_DURATION_S,
 ) -> None:
-    """Copy the evidence in `table` to the keys of the gateways that the model of `queries` has just moved.
+    """Copy the evidence in `table` to every key that its gateways have got by later moves.
 
     `model apply` has copied the overrides before the activation, but the old keys get readings until after it.
     """
@@ -76,8 +79,11 @@ async def forward_report_evidence(
     async def forward_record(record: Override) -> None:
         sensor_key = convert_to_stored(table.layout.system, record).sensor_index
         try:
-            if (row := find_moved_row(queries.catalog, sensor_key)) is not None:
-                await queries.append_override(replace(record, sensor_index=row))
+            queries = get_active_queries()
+            keys = list_later_keys(queries.catalog, sensor_key)
+            if keys and (record.kind == "suppression" or await _has_report(queries, keys[-1], record)):
+                for key in reversed(keys):
+                    await queries.append_stored_override(replace(record, sensor_index=key), is_copy=True)
         except UnavailableError:
             return await asyncio.sleep(RETRY_DELAY_S)
         except GridtwinError as error:
@@ -88,3 +94,31 @@ async def forward_report_evidence(
         # Without the suppressions, a change in the statuses could count as an operation.
         records = {item for item in records if item.kind == "suppression"} or records
         await asyncio.gather(*map(forward_record, records), asyncio.sleep(FORWARD_INTERVAL_S))
+
+
+async def _has_report(queries: TelemetryQueries, sensor_key: int, report: Override) -> bool:
+    """A report that ended before a move has no record under the later key, where a copy would revive it."""
+    if (row := queries.catalog.find_sensor_row(sensor_key)) is None:
+        return False
+    target = get_target_sensor(queries.catalog.system, replace(report, sensor_index=row))
+    records = await queries.list_sensor_overrides(target, 0, "later")
+    return any((item.created_at_us, item.position) == (report.created_at_us, report.position) for item in records)
+
+
+def list_earlier_key_copies(table: TelemetryTable, areas: Sequence[int], activation_us: int) -> set[Override]:
+    """Return the marks and statuses from before `activation_us`, under the earlier keys that past states read."""
+    records = [
+        item
+        for item in table.overrides.select_marked()
+        if any(0 < time_us < activation_us for time_us in (item.overruled_at_us, item.disputed_at_us))
+    ]
+    for copy in table.crew_reports.create_copies(areas, int(table.area_as_of_us.max())):
+        # The old shard may forward the copy again, so an incremented `record_count` would keep growing.
+        earlier = (item for item in copy.statuses or () if max(item.times_us) < activation_us)
+        if statuses := tuple(replace(item, record_count=1) for item in earlier):
+            records.append(replace(copy, statuses=statuses))
+    return {
+        replace(record, sensor_index=key)
+        for record in records
+        for key in list_earlier_keys(table.layout.catalog, convert_to_stored(table.layout.system, record).sensor_index)
+    }

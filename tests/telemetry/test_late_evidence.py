@@ -1,4 +1,4 @@
-"""Open bugs of evidence that arrives after a model change or a restart. Each is in the README's known issues."""
+"""Evidence that arrives after a model change or a restart."""
 
 import asyncio
 import json
@@ -49,7 +49,6 @@ def get_position(state, breaker_id):
     return next(item for item in state["breakers"] if item["id"] == breaker_id)["position"]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="Q61: late flows of an earlier model are not reviewed")
 async def test_late_flows_from_before_a_model_change_overrule_a_report(site, tmp_path):
     await report_loaded_breaker_open(site)
     time_us, grid = get_system_time_us() + 100_000, site.system.grid
@@ -64,7 +63,6 @@ async def test_late_flows_from_before_a_model_change_overrule_a_report(site, tmp
     assert await poll_overruling(site.client)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="Q62: a rebuilt table hides older late flows")
 async def test_late_flows_after_the_restart_of_one_replica_overrule_a_report(site):
     await report_loaded_breaker_open(site)
     time_us, sensors = get_system_time_us() + 100_000, np.flatnonzero(site.system.sensors.kind == SensorKind.VOLTAGE_PU)
@@ -79,8 +77,19 @@ async def test_late_flows_after_the_restart_of_one_replica_overrule_a_report(sit
     assert await poll_overruling(site.client)
 
 
+@pytest.mark.parametrize("offset_s", [0, 6])
+async def test_late_voltages_do_not_hide_flows_that_arrive_after_them(site, offset_s):
+    await report_loaded_breaker_open(site)
+    time_us, sensors = get_system_time_us() + 100_000, np.flatnonzero(site.system.sensors.kind == SensorKind.VOLTAGE_PU)
+    await asyncio.sleep(7 + offset_s)
+    times_us, values = np.full(len(sensors), time_us + offset_s * 10**6), create_case(site.system).value[sensors]
+    await send_readings(site.supervisor, site.system, sensors, times_us, values)
+    await asyncio.sleep(3)
+    await send_analog_readings(site, time_us)
+    assert await poll_overruling(site.client)
+
+
 @pytest.mark.parametrize("cluster", [2], indirect=True)
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="Q63: a mark after a move is missing in earlier states")
 async def test_a_mark_from_a_replay_after_a_move_holds_before_the_move(cluster):
     client, breaker_id = cluster.client, await stop_field(cluster)
     await client.report_breaker(breaker_id, "open", reason="seen", duration_s=3600)
@@ -95,7 +104,6 @@ async def test_a_mark_from_a_replay_after_a_move_holds_before_the_move(cluster):
 
 
 @pytest.mark.parametrize("cluster", [2], indirect=True)
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="Q64: a move loses the marks of future readings")
 async def test_a_future_reading_stays_void_after_a_move(cluster):
     breaker_id, time_us = await stop_field(cluster), get_system_time_us() + 25_000_000
     await send_statuses(cluster, breaker_id, time_us, OPEN, Quality.FUTURE)
@@ -107,16 +115,17 @@ async def test_a_future_reading_stays_void_after_a_move(cluster):
 
 
 @pytest.mark.parametrize("trigger", ["move_gateways", "restart_node"])
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Q65: the late end of chatter settles a dispute")
-async def test_the_late_end_of_chatter_does_not_settle_a_dispute(shard, trigger):
+@pytest.mark.parametrize("reading_count", [6, 9])
+async def test_the_late_end_of_chatter_does_not_settle_a_dispute(shard, trigger, reading_count):
     await shard.publish_versions(2)
     shard.add_reading(("cb-second", 2, CLOSED))
     await shard.publish_versions(2)
     shard.add_override(create_override("cb-second", 4, 9))
     await shard.publish_versions(3)
-    for index in range(9):
+    for index in range(reading_count):
         shard.add_reading(("cb-second", 6 + index / 10, (CLOSED, OPEN)[index % 2]))
     await shard.publish_versions(45)
     getattr(shard, trigger)()
+    shard.add_reading(("cb-second", 6.8, CLOSED))
     shard.add_reading(("cb-second", 6.9, OPEN))
     assert await shard.publish_versions(3) == (False, False)
