@@ -1,5 +1,6 @@
-"""Forwarding that a rebuild, a restore or a second move has interrupted."""
+"""A moved gateway's keys: interrupted forwarding, and reads during a replay."""
 
+import asyncio
 from unittest.mock import AsyncMock, MagicMock, Mock
 
 import numpy as np
@@ -11,11 +12,13 @@ from gridtwin.ingest.points import GatewayPoints
 from gridtwin.model.sensors import SensorKind
 from gridtwin.protocol.batch import HEADER_DTYPE
 from gridtwin.rollout import move_recovery
+from gridtwin.rollout.successor import build_successor
 from gridtwin.telemetry.layout import TableLayout
-from gridtwin.telemetry.messages import STORED_READING_DTYPE
+from gridtwin.telemetry.messages import DIGEST_DTYPE, STORED_READING_DTYPE
 from gridtwin.telemetry.override_keys import list_later_keys
 from gridtwin.telemetry.overrides import Override, encode_override
 from gridtwin.telemetry.queries import ReadingPage, TelemetryQueries
+from gridtwin.telemetry.resent import compute_checksum
 from gridtwin.telemetry.status_records import forward_report_evidence
 from gridtwin.telemetry.table import TelemetryTable
 from tests.rollout.test_moved_gateways import create_tied_model, list_sensor_rows
@@ -23,38 +26,60 @@ from tests.rollout.test_moved_gateways import create_tied_model, list_sensor_row
 ACTIVATION_US = 10**15
 
 
-@pytest.fixture
-def twice_moved_system(small_system):
+@pytest.fixture(params=[(1,), (1, 0)], ids=["one_move", "two_moves"])
+def moved_system(request, small_system):
     system = small_system
-    for area in (1, 0):
+    for area in request.param:
         model = create_tied_model(small_system, 0, area)
-        system = SUCCESSOR
+        system = build_successor(system, model.grid, model.sensors)
     return system
 
 
 @pytest.mark.parametrize("is_withdrawn", [False, True])
-async def test_a_mark_reaches_every_later_key_unless_the_report_ended(small_system, twice_moved_system, is_withdrawn):
+async def test_a_mark_reaches_every_later_key_unless_the_report_ended(small_system, moved_system, is_withdrawn):
     sensor = int(list_sensor_rows(small_system, 0, SensorKind.BREAKER)[0])
     report = Override("breaker_position", sensor, "a", "b", ACTIVATION_US - 2, ACTIVATION_US + 10**9, "open")
     table = TelemetryTable(TableLayout(small_system), [0], ACTIVATION_US)
     table.add_entry(encode_override(replace(report, overruled_at_us=ACTIVATION_US - 1)))
-    queries = TelemetryQueries(twice_moved_system, shards := AsyncMock(shard_count=2))
+    queries = TelemetryQueries(moved_system, shards := AsyncMock(shard_count=2))
     queries.list_sensor_overrides = AsyncMock(return_value=[] if is_withdrawn else [report])
     await forward_report_evidence(table, [0], lambda: queries, 0.0)
     keys = sorted(call.args[1].override.sensor_index for call in shards.call.call_args_list)
     assert keys == ([] if is_withdrawn else list_later_keys(queries.catalog, sensor))
 
 
-async def test_readings_reach_every_later_key(twice_moved_system, monkeypatch):
-    readings, points = np.zeros(1, STORED_READING_DTYPE), GatewayPoints(twice_moved_system)
+async def test_readings_reach_every_later_key(moved_system, monkeypatch):
+    readings, points = np.zeros(1, STORED_READING_DTYPE), GatewayPoints(moved_system)
     readings["event_time_us"] = ACTIVATION_US
     monkeypatch.setattr(TelemetryQueries, "read_readings", AsyncMock(return_value=ReadingPage(readings, None)))
     copier = BatchCopier(shards := AsyncMock(shard_count=2), Mock())
-    await copier.forward_readings(points, [0], ACTIVATION_US, ACTIVATION_US, lambda: twice_moved_system)
+    await copier.forward_readings(points, [0], ACTIVATION_US, ACTIVATION_US, lambda: moved_system)
     headers = [np.frombuffer(call.args[1].payload, HEADER_DTYPE, 1)[0] for call in shards.call.call_args_list]
     gateway_ids = points.catalog.gateways.id
-    _, second_key, third_key = np.flatnonzero(gateway_ids == gateway_ids[0])
-    assert {header["gateway_index"] for header in headers} == {second_key, third_key}
+    _, *later_keys = np.flatnonzero(gateway_ids == gateway_ids[0])
+    assert {header["gateway_index"] for header in headers} == set(later_keys)
+
+
+async def test_a_digest_counts_each_reading_once_during_a_replay(moved_system):
+    queries = TelemetryQueries(moved_system, Mock(shard_count=2))
+    readings = np.zeros((5, 2), STORED_READING_DTYPE)
+    readings["event_time_us"] = ACTIVATION_US + np.arange(5)[:, None]
+    readings["sensor_index"] = 0, list_later_keys(queries.catalog, 0)[-1]
+    # Each key has one reading at the scan for digests, and five at the scan for readings.
+    queries._scan_shard = AsyncMock(
+        side_effect=lambda _, request, __: np.ones(len(request.gateways), DIGEST_DTYPE).tobytes()
+    )
+    queries._read_stored_page = AsyncMock(return_value=ReadingPage(readings.ravel(), None))
+    digest = (await queries.compute_digests([0], ACTIVATION_US, ACTIVATION_US + 5, 5))[0, 0]
+    assert (digest["count"], digest["checksum"]) == (5, compute_checksum(queries.catalog, readings[:, 0]))
+
+
+async def test_other_tasks_run_while_a_page_is_deduplicated(moved_system):
+    queries, event = TelemetryQueries(moved_system, Mock(shard_count=2)), asyncio.Event()
+    queries._read_stored_page = AsyncMock(return_value=ReadingPage(np.zeros(0, STORED_READING_DTYPE), None))
+    asyncio.get_running_loop().call_soon(event.set)
+    await queries.read_readings([0, *list_later_keys(queries.catalog, 0)], 0, 1, 1)
+    assert event.is_set()
 
 
 @pytest.mark.parametrize("cause", [None, "restore", "cancellation", "incomplete_table"])

@@ -7,8 +7,9 @@ import numpy as np
 import pytest
 
 from gridtwin.cli import model_changes
+from gridtwin.errors import InvalidInputError
 from gridtwin.model.sensors import SensorKind
-from gridtwin.model.times import get_system_time_us
+from gridtwin.model.times import format_time, get_system_time_us
 from gridtwin.protocol.batch import create_batches
 from gridtwin.rollout.apply import ModelRollout
 from gridtwin.rollout.overrides import OverrideGuard
@@ -100,3 +101,16 @@ async def test_a_move_without_the_old_shard_does_not_revive_a_report(cluster, sm
     for version in range(update.version, (await cluster.client.get_status()).version + 1):
         state = await cluster.client.request_json("GET", "/v1/state", {"version": version})
         assert next(item for item in state["breakers"] if item["id"] == breaker_id)["position"]["value"] != "open"
+
+
+@pytest.mark.parametrize("cluster", [2], indirect=True)
+async def test_a_repeated_request_after_a_move_revives_no_suppression(cluster):  # noqa: F811
+    client, sensor_ids = cluster.client, cluster.field.clients[cluster.gateway_id].sensor_ids
+    body = {"kind": "suppression", "reason": "stuck", "duration_s": 3600, "sensor_id": sensor_ids[0]}
+    body["created_at"] = format_time(get_system_time_us())
+    await client.request("POST", "/v1/overrides", body=body)
+    await client.withdraw_override("suppression", sensor_ids[0], reason="repaired")
+    await cluster.move_gateway(1)
+    with pytest.raises(InvalidInputError):
+        await client.request("POST", "/v1/overrides", body=body)
+    assert await client.list_overrides() == []

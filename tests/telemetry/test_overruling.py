@@ -265,3 +265,7 @@ async def test_a_failing_contact_does_not_overrule_a_report_that_flows_confirm(s
         values[(system.sensors.kind == SensorKind.BREAKER) & (system.sensor_target_index == breaker)] = position
         await send_readings(site.supervisor, system, sensors, np.full(len(sensors), get_system_time_us()), values)
     assert not (await site.client.list_overrides())[-1].overruled_at
+    await asyncio.sleep(6)  # The flows expire.
+    await wait_for_complete_version(site.supervisor)
+    assert not (await site.client.list_overrides())[-1].overruled_at
+    assert get_whole_state(await site.client.get_update()).breakers[breaker]["label"] == Label.UNKNOWN

@@ -204,7 +204,7 @@ class CrewReports:
         """Return, for each sensor, when it changed from the position of its report, or 0."""
         reports, first_us = statuses.reports, statuses.times_us[:, 0]
         is_changed = is_differing & (_split_times(statuses.times_us, reports)[0] > 0)
-        is_changed &= first_us > reports["created_at_us"]
+        is_changed &= first_us > np.maximum(reports["created_at_us"], reports["confirmed_at_us"])
         # A dispute before `first_us` may come from a reading that a rebuilt table lacks.
         is_changed &= (statuses.agreed_us > 0) | ~_has_passed(reports["disputed_at_us"], first_us - 1)
         for row in np.flatnonzero(is_changed).tolist():

@@ -19,7 +19,7 @@ from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.model.catalog import list_element_keys
 from gridtwin.model.times import format_time
 from gridtwin.runtime.context import NodeContext
-from gridtwin.telemetry.override_keys import convert_to_stored, get_gateway_key
+from gridtwin.telemetry.override_keys import convert_to_stored, get_gateway_key, list_earlier_keys, list_later_keys
 from gridtwin.telemetry.overrides import Override, encode_override, get_original, get_target_sensor, validate_override
 from gridtwin.telemetry.queries import TelemetryQueries
 from gridtwin.versions.messages import MAX_AS_OF_LEAD_US
@@ -123,7 +123,9 @@ class OverrideWriter:
     def _get_target_key(self, override: Override) -> str:
         system, sensor = self._system, override.sensor_index
         if override.kind == "suppression":
-            return f"{TARGET_PREFIX}sensor/{convert_to_stored(system, override).sensor_index}"
+            sensor_key = convert_to_stored(system, override).sensor_index
+            # A move copies no withdrawal, so only this record can refuse a request that is repeated after both.
+            return f"{TARGET_PREFIX}sensor/{min([sensor_key, *list_earlier_keys(self._queries.catalog, sensor_key)])}"
         breaker = int(system.sensor_target_index[sensor])
         return f"{TARGET_PREFIX}breaker/{list_element_keys(system, 'breaker', slice(breaker, breaker + 1))[0]}"
 
@@ -141,9 +143,12 @@ class OverrideWriter:
         record = TargetRecord() if entry is None else msgspec.json.decode(entry.value, type=TargetRecord)
         await self._require_no_fence(stored.sensor_index)
         await self._complete_write(record)
+        last = record.last
+        if last is not None and stored.sensor_index in list_later_keys(self._queries.catalog, last.sensor_index):
+            last = replace(last, sensor_index=stored.sensor_index)
         later = await self._queries.list_sensor_overrides(override.sensor_index, override.created_at_us - 1, "later")
         later = [get_original(item) for item in later if item.kind == override.kind]
-        if record.last != stored and _identify_write(stored) in record.recent and override in later:
+        if last != stored and _identify_write(stored) in record.recent and override in later:
             return override  # A repeated request, whose override has been replaced since.
         now_us = self._context.clock.get_time_us()
         latest_us = now_us + 2 * MAX_REQUEST_LEAD_US  # A later time comes from a clock that has been set back.
@@ -153,8 +158,8 @@ class OverrideWriter:
         others = [item for item in listed if item.kind == override.kind and get_original(item) != override]
         if others and replaces_us is not msgspec.UNSET and others[0].created_at_us != replaces_us:
             raise _create_conflict_error(others[0])
-        if record.last is not None and record.last != stored and record.last.created_at_us <= latest_us:
-            others.append(record.last)
+        if last is not None and last != stored and last.created_at_us <= latest_us:
+            others.append(last)
         for other in (*others, *(item for item in later if item != override)):
             if (delay_us := other.created_at_us + 1 - override.created_at_us) > 0:
                 if has_fixed_time:

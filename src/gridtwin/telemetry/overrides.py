@@ -30,6 +30,7 @@ OVERRIDE_DTYPE = np.dtype(
         ("expires_at_us", "<i8"),
         ("overruled_at_us", "<i8"),
         ("disputed_at_us", "<i8"),
+        ("confirmed_at_us", "<i8"),
         ("sensor_index", "<i4"),
         ("position", "<i4"),  # A Position, SUPPRESSION or NO_POSITION.
     ]
@@ -81,6 +82,8 @@ class Override(msgspec.Struct, frozen=True):
     """True in a copy of an override that a wrong clock has dated: it counts as never logged."""
     statuses: tuple[LoggedStatus, ...] | msgspec.UnsetType = msgspec.UNSET
     """Set in a copy of a crew report: readings of the breaker that a rebuilt table would lack. No index holds them."""
+    confirmations_us: tuple[int, ...] | msgspec.UnsetType = msgspec.UNSET
+    """Set in a copy of a crew report, ascending: flows have shown that no status change up to then was an operation."""
 
 
 def validate_override(system: System, override: Override) -> None:
@@ -120,7 +123,17 @@ def decode_override(payload: bytes) -> Override:
 
 def get_original(override: Override) -> Override:
     """Return `override` as its author entered it."""
-    return msgspec.structs.replace(override, overruled_at_us=0, disputed_at_us=0, is_cancelled=msgspec.UNSET)
+    return msgspec.structs.replace(
+        override, overruled_at_us=0, disputed_at_us=0, is_cancelled=msgspec.UNSET, confirmations_us=msgspec.UNSET
+    )
+
+
+def get_confirmed_at_us(override: Override) -> int:
+    return max(override.confirmations_us or (0,))
+
+
+def list_mark_times(override: Override) -> list[int]:
+    return list(filter(None, (override.overruled_at_us, override.disputed_at_us, get_confirmed_at_us(override))))
 
 
 def create_withdrawal(override: Override, author: str, reason: str, time_us: int) -> Override:
@@ -135,9 +148,9 @@ def get_target_sensor(system: System, override: Override) -> int:
     return int(system.breakers.sensor_index[system.sensor_target_index[sensor]])
 
 
-def _get_copy_rank(override: Override) -> tuple[float, float]:
+def _get_copy_rank(override: Override) -> tuple[float, ...]:
     """Of the copies of one report, the one with the lowest rank counts."""
-    return override.overruled_at_us or math.inf, override.disputed_at_us or math.inf
+    return override.overruled_at_us or math.inf, override.disputed_at_us or math.inf, -get_confirmed_at_us(override)
 
 
 def _is_newer(override: Override, other: Override | None) -> bool:
@@ -160,7 +173,7 @@ def _create_row(override: Override) -> tuple[int, ...]:
     else:
         position = NO_POSITION if override.position is None else Position[override.position.upper()]
     times_us = override.created_at_us, override.expires_at_us, override.overruled_at_us, override.disputed_at_us
-    return *times_us, override.sensor_index, position
+    return *times_us, get_confirmed_at_us(override), override.sensor_index, position
 
 
 class OverrideIndex:
@@ -244,7 +257,7 @@ class OverrideIndex:
     def select_marked(self) -> list[Override]:
         """Return every marked copy of a crew report, also of those that have ended."""
         records = (item for items in self._logged.values() for item in items)
-        return [item for item in records if item.overruled_at_us or item.disputed_at_us]
+        return [item for item in records if list_mark_times(item)]
 
     def list_suppressions(self, sensor_index: int) -> list[Override]:
         """Return also those that have ended. Each expires at the latest when the next record replaces it."""

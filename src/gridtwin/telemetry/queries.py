@@ -99,9 +99,10 @@ class TelemetryQueries:
             same_time = await self._read_stored_page(sensors, end[0], end[0] + 1, messages.MAX_PAGE_READING_COUNT, end)
             later = same_time.readings
         readings = np.concatenate([earlier, page.readings, later])
-        readings["is_conflict"] |= find_conflicting_readings(self.catalog, readings)
+        readings["is_conflict"] |= await asyncio.to_thread(find_conflicting_readings, self.catalog, readings)
         rows = slice(len(earlier), len(earlier) + len(page.readings))
-        return ReadingPage(readings[rows][~find_resent_readings(self.catalog, readings)[rows]], page.next_after)
+        is_resent = await asyncio.to_thread(find_resent_readings, self.catalog, readings)
+        return ReadingPage(readings[rows][~is_resent[rows]], page.next_after)
 
     async def _read_stored_page(
         self,
@@ -181,22 +182,25 @@ class TelemetryQueries:
         await asyncio.gather(*map(fill_rows, np.unique(self._key_shard[distinct]).tolist()))
         for row, interval in np.argwhere(key_counts > 1).tolist():
             first_us, keys = start_us + interval * interval_us, distinct[key_rows[distinct] == row]
-            resent = await self._read_resent_readings(keys.tolist(), first_us, min(first_us + interval_us, end_us))
-            digests["count"][row, interval] -= len(resent)
-            digests["checksum"][row, interval : interval + 1] -= compute_checksum(self.catalog, resent)
+            # A replay may have added readings since the shards' scans, so this scan replaces their sum.
+            interval_end_us = min(first_us + interval_us, end_us)
+            digests[row, interval] = await self._compute_merged_digest(keys.tolist(), first_us, interval_end_us)
         return digests[rows]
 
-    async def _read_resent_readings(self, gateway_keys: list[int], start_us: int, end_us: int) -> RecordArray:
+    async def _compute_merged_digest(self, gateway_keys: list[int], start_us: int, end_us: int) -> RecordArray:
         sensors = np.concatenate(
             [self.catalog.sensor_key[self.catalog.get_points(key)] for key in gateway_keys]
         ).tolist()
-        resent, recent, after = [], np.zeros(0, messages.STORED_READING_DTYPE), None
+        digest, recent, after = np.zeros((), messages.DIGEST_DTYPE), np.zeros(0, messages.STORED_READING_DTYPE), None
         while True:
             page = await self._read_stored_page(sensors, start_us, end_us, messages.MAX_PAGE_READING_COUNT, after)
             readings = np.concatenate([recent, page.readings])
-            resent.append(page.readings[find_resent_readings(self.catalog, readings)[len(recent) :]])
+            is_resent = await asyncio.to_thread(find_resent_readings, self.catalog, readings)
+            distinct = page.readings[~is_resent[len(recent) :]]
+            digest["count"] += np.uint64(len(distinct))
+            digest["checksum"] += compute_checksum(self.catalog, distinct)
             if (after := page.next_after) is None:
-                return np.concatenate(resent)
+                return digest
             recent = readings[readings["event_time_us"] == after[0]]
 
     async def list_gateway_health(self) -> list[GatewayHealth]:

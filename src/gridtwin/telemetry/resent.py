@@ -30,18 +30,30 @@ def _list_contents(catalog: PointCatalog, readings: RecordArray) -> Int64Array:
     return np.stack([readings["event_time_us"], gateway, wire_index, readings["value"].view("<u4")], axis=1)
 
 
+def _sort_contents(catalog: PointCatalog, readings: RecordArray) -> tuple[Int64Array, BoolArray]:
+    """Return the stable order of `_list_contents`, and where each sorted row differs from its predecessor.
+
+    `np.unique(axis=0)` would hold the GIL during a much slower sort.
+    """
+    contents = _list_contents(catalog, readings)
+    order = np.lexsort(contents.T[::-1])
+    return order, np.diff(contents[order], axis=0, prepend=-1) != 0
+
+
 def find_conflicting_readings(catalog: PointCatalog, readings: RecordArray) -> BoolArray:
     """Mark each row of STORED_READING_DTYPE whose identity has another value in `readings`, under any key."""
-    contents, content_index = np.unique(_list_contents(catalog, readings), axis=0, return_inverse=True)
-    identity_index = np.unique(contents[:, :3], axis=0, return_inverse=True)[1].ravel()
-    return np.bincount(identity_index)[identity_index[content_index.ravel()]] > 1
+    order, is_different = _sort_contents(catalog, readings)
+    identity_index = np.cumsum(is_different[:, :3].any(axis=1))
+    is_conflict = np.empty(len(readings), np.bool_)
+    is_conflict[order] = np.bincount(identity_index[is_different.any(axis=1)])[identity_index] > 1
+    return is_conflict
 
 
 def find_resent_readings(catalog: PointCatalog, readings: RecordArray) -> BoolArray:
     """Mark each row of STORED_READING_DTYPE that repeats an earlier row under another key."""
-    contents = _list_contents(catalog, readings)
-    is_resent = np.ones(len(readings), np.bool_)
-    is_resent[np.unique(contents, axis=0, return_index=True)[1]] = False
+    order, is_different = _sort_contents(catalog, readings)
+    is_resent = np.empty(len(readings), np.bool_)
+    is_resent[order] = ~is_different.any(axis=1)
     return is_resent
 
 

@@ -11,7 +11,13 @@ from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.log.entries import EntryId, StreamKind
 from gridtwin.log.replica import Replica
 from gridtwin.telemetry.override_keys import convert_to_stored, list_earlier_keys, list_later_keys
-from gridtwin.telemetry.overrides import MAX_OVERRIDE_DURATION_US, Override, encode_override, get_target_sensor
+from gridtwin.telemetry.overrides import (
+    MAX_OVERRIDE_DURATION_US,
+    Override,
+    encode_override,
+    get_target_sensor,
+    list_mark_times,
+)
 from gridtwin.telemetry.queries import TelemetryQueries
 from gridtwin.telemetry.table import TelemetryTable
 
@@ -57,7 +63,7 @@ def list_report_evidence(table: TelemetryTable, areas: Sequence[int]) -> list[Ov
     as_of_us = int(table.area_as_of_us.max())
     records = table.crew_reports.create_copies(areas, as_of_us)
     for report in (item for item in table.overrides.select_unexpired(as_of_us) if item.position):
-        if report.overruled_at_us or report.disputed_at_us:
+        if list_mark_times(report):
             records.append(report)
         for sensor in table.crew_reports.list_breaker_sensors(report):
             records += (item for item in table.overrides.list_suppressions(sensor) if item.expires_at_us <= as_of_us)
@@ -107,11 +113,7 @@ async def _has_report(queries: TelemetryQueries, sensor_key: int, report: Overri
 
 def list_earlier_key_copies(table: TelemetryTable, areas: Sequence[int], activation_us: int) -> set[Override]:
     """Return the marks and statuses from before `activation_us`, under the earlier keys that past states read."""
-    records = [
-        item
-        for item in table.overrides.select_marked()
-        if any(0 < time_us < activation_us for time_us in (item.overruled_at_us, item.disputed_at_us))
-    ]
+    records = [item for item in table.overrides.select_marked() if min(list_mark_times(item)) < activation_us]
     for copy in table.crew_reports.create_copies(areas, int(table.area_as_of_us.max())):
         # The old shard may forward the copy again, so an incremented `record_count` would keep growing.
         earlier = (item for item in copy.statuses or () if max(item.times_us) < activation_us)

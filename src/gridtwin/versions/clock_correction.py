@@ -13,6 +13,7 @@ from collections.abc import Callable
 
 import numpy as np
 import structlog
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from gridtwin.errors import DataDeletedError, GridtwinError, UnavailableError
@@ -147,6 +148,7 @@ async def _redate_overrides(queries: TelemetryQueries, now_us: int, manifest: Ma
             expires_at_us=time_us + remaining_us,
             overruled_at_us=min(newest.overruled_at_us, time_us),
             disputed_at_us=min(newest.disputed_at_us, time_us),
+            confirmations_us=UNSET,
         )
         logger.warning("override_redated", sensor_index=newest.sensor_index, created_at_us=newest.created_at_us)
         await queries.append_override(copy)

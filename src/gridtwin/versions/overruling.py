@@ -14,12 +14,15 @@ from gridtwin.model.sensors import MAX_READING_AGE_US, Position
 from gridtwin.model.state import Reason, State, ValueFlag
 from gridtwin.model.system import System
 from gridtwin.model.validation import find_home_buses
-from gridtwin.telemetry.overrides import Override
+from gridtwin.protocol.batch import MAX_CLOCK_LEAD_US
+from gridtwin.telemetry.overrides import Override, get_confirmed_at_us
 
 RETRY_DELAY_S = 0.2
 MAX_TRY_COUNT = 50
 DISPUTE_REVIEW_INTERVAL_S = 1.0
 """A dispute can last for days, and each review lists the overrides of a shard."""
+MAX_CONFIRMATION_COUNT = 32
+"""For each report, so that a chattering contact does not fill the log."""
 
 logger = structlog.get_logger()
 
@@ -39,6 +42,8 @@ class Contradiction(NamedTuple):
     """False for a status reading that merely disagrees, as that of a stuck sensor does."""
     is_expired: bool = False
     """True for a status reading that is no longer fresh, and that a restarted log node may therefore omit."""
+    is_refuted: bool = False
+    """True for a status change after which the flows still have the reported position."""
 
 
 def find_contradictions(system: System, area: int, frame: Frame, state: State) -> Iterator[Contradiction]:
@@ -48,6 +53,9 @@ def find_contradictions(system: System, area: int, frame: Frame, state: State) -
         subject = int(system.breakers.sensor_index[breaker]), reported
         if result["reason"] == Reason.INFERRED_FROM_FLOWS:
             if result["position"] == reported:
+                age_us = int(result["evidence_age_us"]) + MAX_CLOCK_LEAD_US
+                if evidence["evidence"] == Evidence.CONFLICT and age_us < int(evidence["change_age_us"]) < NO_AGE_US:
+                    yield Contradiction(*subject, age_us, False, is_refuted=True)
                 continue
             yield Contradiction(*subject, int(result["evidence_age_us"]), True)
         elif evidence["evidence"] == Evidence.OVERRIDE and result["flags"] & ValueFlag.CONFLICT:
@@ -78,7 +86,7 @@ class Overruler:
         self._model_hash = ""
         self._store: OverrideStore | None = None
         """For `_model_hash`. Its creation takes time in proportion to the sensor count."""
-        self._tasks: dict[tuple[bytes, Position, bool], asyncio.Task[None]] = {}
+        self._tasks: dict[tuple[bytes, Position, bool, bool], asyncio.Task[None]] = {}
 
     def review_states(
         self, system: System, as_of_us: int, frames: Mapping[int, Frame | None], states: Mapping[int, State]
@@ -87,10 +95,15 @@ class Overruler:
         if system.content_hash != self._model_hash:
             # The log nodes refuse the tasks of a replaced model, which must not delay those of this one.
             self._model_hash, self._store, self._tasks = system.content_hash, None, {}
-        newest: dict[tuple[bytes, Position, bool], Contradiction] = {}
+        newest: dict[tuple[bytes, Position, bool, bool], Contradiction] = {}
         for area, frame in frames.items():
             for item in find_contradictions(system, area, frame, states[area]) if frame is not None else ():
-                key = bytes(system.sensors.id[item.sensor_index]), item.reported_position, item.is_final
+                key = (
+                    bytes(system.sensors.id[item.sensor_index]),
+                    item.reported_position,
+                    item.is_final,
+                    item.is_refuted,
+                )
                 newest[key] = min(newest.get(key, item), item)
         expired_tasks = []
         for key, item in newest.items():
@@ -100,6 +113,12 @@ class Overruler:
                 if item.is_expired:
                     expired_tasks.append(self._tasks[key])
         return expired_tasks
+
+
+async def _confirm_report(store: OverrideStore, report: Override, time_us: int) -> None:
+    times_us = *(report.confirmations_us or ()), time_us
+    if time_us > get_confirmed_at_us(report) and len(times_us) <= MAX_CONFIRMATION_COUNT:
+        await store.append_override(replace(report, confirmations_us=times_us))
 
 
 async def mark_report(store: OverrideStore, contradiction: Contradiction, as_of_us: int) -> None:
@@ -115,6 +134,8 @@ async def mark_report(store: OverrideStore, contradiction: Contradiction, as_of_
                     return
                 if contradiction.is_final:
                     await store.append_override(replace(report, overruled_at_us=marked_at_us))
+                elif contradiction.is_refuted:
+                    await _confirm_report(store, report, as_of_us - contradiction.evidence_age_us)
                 elif not report.disputed_at_us:
                     await store.append_override(replace(report, disputed_at_us=marked_at_us))
             if not (contradiction.is_final or contradiction.is_expired):
