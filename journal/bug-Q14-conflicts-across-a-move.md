@@ -36,3 +36,11 @@ A forwarding that a later model change overtook was refused for ever, by reading
 **Cost.** The file `forwarded.json` on each log node. After such a start, the node loads the earlier model and scans up to 76 s of its log in the background.
 
 Slowly scanned readings last longer than 5 s, so the forwarding starts at the model's greatest reading age. tests/ingest/test_forwarding.py tests that, and the retry.
+
+## Other interruptions
+
+Found by reading, and shown in tests/rollout/test_move_recovery.py, not on a cluster.
+
+- A rebuild of the tables cancelled the forwarding, which was then recorded as finished. It is now repeated from the log, as it is if the table may have lacked statuses.
+- After a second move, readings reached only the intermediate key, and marks none. Both now go to every later key.
+- A restored node has no `forwarded.json`, and repeated nothing. It now repeats the moves of the 60 s up to the newest activation.

@@ -11,3 +11,5 @@ readings are there.
 **Test.** tests/telemetry/test_backfill_archive.py.
 
 **Cost.** Up to twice as many probes.
+
+**Rejected.** Serving frames without the report while the archive is absent: their cuts would declare the unread statuses evaluated, and another replica would apply the report.

@@ -29,5 +29,13 @@ The fetch now waits for that (tests/telemetry/test_evidence_fetch.py), and selec
 
 **Cost.** In one run, the first four versions after such a move were 0.09 to 0.14 s apart instead of 0.05 s. If the old shard does not answer, those versions lack the new area's frame.
 
-**Remains.** While all replicas of the old shard are down, the new shard cannot know the readings that they acknowledged after its last fetch, and the report applies:
-tests/known_bugs/test_crew_reports.py.
+## An old shard that is down
+
+The new shard could not know the readings that the old one had acknowledged after the last fetch, and applied the report.
+
+**Fix.** It keeps fetching until a fetch that starts 2 s after the activation succeeds, and withholds the report while the last one has failed.
+An old replica refuses the fetch if its table may lack statuses, or if it has no table and has not finished forwarding.
+
+**Test.** `test_a_move_without_the_old_shard_does_not_revive_a_report`.
+
+**Cost.** A correct report is withheld too, until the old shard is back. By reading, a restart of the new shard, or another model change, during that outage ends the withholding.

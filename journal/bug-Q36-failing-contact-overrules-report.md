@@ -9,5 +9,12 @@ A suppression did not restore the report.
 
 **Test.** `test_a_status_change_overrules_a_report_unless_flows_without_claims_confirm_it`.
 
-**Remains.** If the flows end before the contact is suppressed, the change overrules the report then, and the position is unknown. No record says that flows have confirmed it;
-one for each change would let a chattering contact fill the log. tests/known_bugs/test_crew_reports.py.
+## Flows that end before the suppression
+
+The change then overruled the report, because no record said that flows had confirmed it.
+
+**Fix.** If flows from over 1 s after the change have the reported position, the worker logs their time in a copy of the report. An earlier change then only disputes it.
+
+**Test.** `test_a_failing_contact_does_not_overrule_a_report_that_flows_confirm`.
+
+**Cost.** At most 32 records for each report. After that, or if one version lacks confirming flows before the record exists, a change still overrules it.

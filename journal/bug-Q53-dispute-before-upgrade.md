@@ -4,7 +4,9 @@
 
 **Cause.** Release 0.3.0 logs no dispute marks, and the backfill omits the readings that a version has evaluated.
 
-**Open.** One scan of each report's statuses at the first start would find them. It was not built: for a silent sensor it reads up to 7 days of an area's log,
-and a shorter one has already stopped the live estimate in an archive outage (Q31). A report expires within 7 days.
+**Fix.** At its first start, a log node scans backwards for the newest status of each silent sensor with a crew report, and logs it. Frames do not wait for the scan,
+because it may need the archive (Q31); until it ends, the report applies as it did under 0.3.0.
 
-**Test.** tests/known_bugs/test_crew_reports.py.
+**Test.** `test_a_status_that_release_0_3_0_has_evaluated_is_logged_once`.
+
+**Cost.** The file `statuses-logged` on each log node. An upgraded or new node reads the area's log back to the report's creation, paced as a query is.

@@ -6,6 +6,9 @@
 
 **Cause.** `_find_contradictions` returns nothing for a time with another model, and that time then counts as reviewed.
 
-**Open.** No fix has been tried.
+**Fix.** The review tests the state in the model of its time, and finds the breaker and the gateway there by key and ID.
+By reading, it still misses late flows that reach the old shard after its last pass before their gateway moves.
 
-**Test.** tests/known_bugs/test_late_evidence.py.
+**Test.** tests/telemetry/test_late_evidence.py.
+
+**Cost.** A history node loads the earlier model.

@@ -6,6 +6,10 @@
 
 **Cause.** A rebuild records timely batches as late ones, and the review sees only the newest late time of all replicas.
 
-**Open.** No fix has been tried.
+**Fix.** One newest time was the fault: late voltages also hid flows of the same or an earlier time, without any restart. A table now lists each gateway's
+8 last arrivals of late batches, one for each 2.1 s of event time. The review tests every arrival that any replica lists.
+Of a longer replay, it tests those that are listed at a pass, and the newest time.
 
-**Test.** tests/known_bugs/test_late_evidence.py.
+**Test.** tests/telemetry/test_late_evidence.py.
+
+**Cost.** 128 bytes for each gateway, and more past states after a replay: still at most two for each report, gateway and pass.

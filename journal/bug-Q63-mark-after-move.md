@@ -6,6 +6,10 @@
 
 **Cause.** The statuses are copied to the old key, but the mark is not, and a past state reads only 16 s of statuses.
 
-**Open.** No fix has been tried.
+**Fix.** Each log node copies the marks and statuses from before the active model to the earlier keys of its gateways, once a second, and again after a restart.
 
-**Test.** tests/known_bugs/test_late_evidence.py.
+**Rejected.** Letting the worker write to both keys: an old shard that is down would delay the mark, or a crash would lose the copy.
+
+**Test.** tests/telemetry/test_late_evidence.py.
+
+**Cost.** One copy of such a record for each replica and start.

@@ -6,6 +6,8 @@
 
 **Cause.** `forward_readings` ends 1 s after the move, so the new key lacks the later marks.
 
-**Open.** No fix has been tried.
+**Fix.** A second scan forwards every reading that is marked FUTURE, from 36 s before the move on.
 
-**Test.** tests/known_bugs/test_late_evidence.py.
+**Test.** tests/telemetry/test_late_evidence.py.
+
+**Cost.** Three copies of those readings, which are many if the gateway's clock has long been far ahead.

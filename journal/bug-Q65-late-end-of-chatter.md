@@ -6,6 +6,10 @@
 
 **Cause.** `is_unusable` holds only for the logged time, and the new table lacks the burst.
 
-**Open.** No fix has been tried.
+**Fix.** A logged status has the starts of the sensor's last 7 runs of one position, and the test for chatter uses them with the table's readings.
 
-**Test.** tests/known_bugs/test_late_evidence.py.
+**Rejected.** Extending `is_unusable` by 5 s: it misses a burst that only the late readings make chatter, which failed too.
+
+**Test.** tests/telemetry/test_late_evidence.py.
+
+**Cost.** Up to 170 bytes in each logged status.
