@@ -27,6 +27,11 @@ Of 80 card failures, 16 had a false value for over 1 s before, and 11 after.
 They passed as an unreported trip if the supplying bus's load was unmetered. The supply now also contradicts a flow's step to exactly 0
 without a reported opening, until that reading changes. The test is in `tests/estimation/test_input_cards.py`.
 
+## A failover before the supply is scanned
+
+The new worker had no step of the ended flow. It now uses the one in the checkpoint, if its first readings of the supply precede that step.
+A first version without that condition distrusted a correct gateway with scanned statuses. The test is in the same file.
+
 ## Open
 
 `tests/known_bugs/test_dead_busbars.py` has a test for each.
@@ -35,6 +40,6 @@ without a reported opening, until that reading changes. The test is in `tests/es
   real de-energization. Instance 371018, once reported with it, holds before and after this fix.
 - With staggered scans, false values last until the card's other readings and the supply are scanned.
 - A load of 2 MW is too small for its supply to step.
-- A failover before the supplying flows are scanned loses the steps.
+- A failover loses the test if a supplying flow was scanned after the ended flow's last nonzero reading.
 - A card with under 30% of its gateway's points that fails during an outage hides the restoration. The rule of
   [X52](bug-X52-restoration-of-reduced-load.md) would cover it, but then each unmetered load step would withhold a real outage in any substation.

@@ -16,5 +16,7 @@ needs a live voltage.
 
 **Cost.** Correct breakers behind a trip with stuck statuses can stay unknown during the outage.
 
-**Open** (`tests/known_bugs/test_events_after_openings.py`). If neither the branch's flow nor its buses' loads are metered, no flow
-ends. Only the search doubts the status, and it has no reason to once both buses are dead.
+**Without any meter** on the branch or its buses' loads, no flow ends, and only the search doubts the status. An end now remembers that
+it lay between a live bus and a voltage of 0 for over 5 s.
+
+**Open** (`tests/known_bugs/test_events_after_openings.py`). That needs both buses in one area, and no checkpoint stores it.

@@ -180,3 +180,20 @@ def test_deenergization_ends_no_doubt_about_a_refuted_status(stuck_ids, delay_s,
     timeline.switch_branch(9, False)
     state = timeline.advance(7)
     assert not timeline.list_errors(timeline.time_s, state)
+
+
+def assert_deenergization_keeps_unmetered_branch_doubted(area_count):
+    timeline = Timeline(create_ring_system(area_count, omitted=["p8", "q8", "p9", "q9", *list_flow_sensors(10)]))
+    timeline.has_zero_clamp = True
+    timeline.advance(4)
+    timeline.freeze_sensors("cb10from", "cb10to")
+    timeline.switch_branch(10, False)
+    state = timeline.advance(8)
+    assert not timeline.list_errors(timeline.time_s, state)
+    timeline.switch_branch(9, False)
+    state = timeline.advance(7)
+    assert not timeline.list_errors(timeline.time_s, state)
+
+
+def test_deenergization_ends_no_doubt_about_an_unmetered_branch():
+    assert_deenergization_keeps_unmetered_branch_doubted(area_count=1)

@@ -230,3 +230,22 @@ def test_false_opening_of_a_branchs_only_status_gives_no_lasting_zero_flow(area_
     timeline.scan_gateway(8)
     state = timeline.advance(8)
     assert timeline.list_errors(timeline.time_s, state) == timeline.list_lasting_errors() == []
+
+
+def create_large_substation_timeline(**options):
+    """The card of bus 9 has under 30% of its gateway's readings."""
+    return Timeline(create_ring_system(substation=(3, 7, 8, 9), omitted=("p8", "q8", "p10to", "q10to"), **options))
+
+
+def assert_failover_hides_no_failed_card(has_supply_scan):
+    timeline = create_large_substation_timeline(scanned_buses=[3, 7, 8], scan_period_s=4)
+    fail_input_card(timeline, 9, delay_s=4.5)
+    timeline.due_times_s[np.isin(timeline.sensor_ids, [*timeline.filters, *["p9to"] * has_supply_scan])] = 0
+    timeline.advance(1)
+    timeline.move_areas()
+    state = timeline.advance(10)
+    assert not timeline.list_errors(timeline.time_s, state)
+
+
+def test_failed_card_deenergizes_no_bus_after_a_failover_before_the_supply_is_scanned():
+    assert_failover_hides_no_failed_card(has_supply_scan=False)

@@ -4,7 +4,11 @@ import numpy as np
 import pytest
 
 from tests.estimation.test_dead_buses import assert_opening_is_observed, open_inside_substation
-from tests.estimation.test_input_cards import fail_input_card
+from tests.estimation.test_input_cards import (
+    assert_failover_hides_no_failed_card,
+    create_large_substation_timeline,
+    fail_input_card,
+)
 from tests.estimation.timeline import LOADS, TRANSFORMER_ID, Timeline, create_ring_system, list_flow_sensors
 from tests.known_bugs.test_field_faults import mark_open_bug, replay_seed
 
@@ -31,11 +35,6 @@ async def test_a_restart_at_an_idle_bus_gives_no_false_past_state():
     assert "past_state" not in result.list_failures(), result.examples
 
 
-def create_large_substation_timeline(**options):
-    """The card of bus 9 has under 30% of its gateway's readings."""
-    return Timeline(create_ring_system(substation=(3, 7, 8, 9), omitted=("p8", "q8", "p10to", "q10to"), **options))
-
-
 @mark_open_bug("X31: the supply contradicts no opening that interrupts under 20 sigma")
 def test_failed_card_of_a_small_load_deenergizes_no_bus():
     timeline = create_large_substation_timeline()
@@ -56,15 +55,9 @@ def test_failed_card_deenergizes_no_bus_before_the_supply_is_scanned():
     assert not timeline.list_lasting_errors()
 
 
-@mark_open_bug("X31: a failover loses the steps that the supply would contradict")
-def test_failed_card_deenergizes_no_bus_after_a_failover_before_the_supply_is_scanned():
-    timeline = create_large_substation_timeline(scanned_buses=[3, 7, 8], scan_period_s=4)
-    fail_input_card(timeline, 9, delay_s=4.5)
-    timeline.due_times_s[np.isin(timeline.sensor_ids, list(timeline.filters))] = 0
-    timeline.advance(1)
-    timeline.move_areas()
-    state = timeline.advance(10)
-    assert not timeline.list_errors(timeline.time_s, state)
+@mark_open_bug("X31: a failover loses the supply's reading from before the flow's last nonzero one")
+def test_failed_card_deenergizes_no_bus_after_a_failover_among_staggered_scans():
+    assert_failover_hides_no_failed_card(has_supply_scan=True)
 
 
 @mark_open_bug("X31: a card with few of its gateway's points hides a restoration")

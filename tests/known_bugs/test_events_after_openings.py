@@ -3,8 +3,9 @@
 import pytest
 
 from tests.estimation.test_dead_buses import assert_opening_is_observed
+from tests.estimation.test_ended_flows import assert_deenergization_keeps_unmetered_branch_doubted
 from tests.estimation.test_input_cards import create_substation_timeline
-from tests.estimation.timeline import LOADS, Timeline, create_ring_system, list_flow_sensors
+from tests.estimation.timeline import LOADS
 
 
 @pytest.mark.xfail(
@@ -17,15 +18,16 @@ def test_trip_of_an_exporting_feeder_is_no_failed_gateway(monkeypatch):
     assert_opening_is_observed(timeline, timeline.advance(6), 10)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="X57: a blackout ends a doubt that only a search holds")
-def test_deenergization_ends_no_doubt_about_an_unmetered_branch():
-    timeline = Timeline(create_ring_system(omitted=["p8", "q8", "p9", "q9", *list_flow_sensors(10)]))
-    timeline.has_zero_clamp = True
-    timeline.advance(4)
-    timeline.freeze_sensors("cb10from", "cb10to")
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="X57: a blackout ends the doubt about an unmetered tie")
+def test_deenergization_ends_no_doubt_about_an_unmetered_tie():
+    assert_deenergization_keeps_unmetered_branch_doubted(area_count=10)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="X56: a meter's longer error revokes an opening")
+def test_longer_error_of_a_supply_meter_leaves_an_opening_observed():
+    timeline = create_substation_timeline()
     timeline.switch_branch(10, False)
-    state = timeline.advance(8)
-    assert not timeline.list_errors(timeline.time_s, state)
-    timeline.switch_branch(9, False)
-    state = timeline.advance(7)
-    assert not timeline.list_errors(timeline.time_s, state)
+    for offset_mw in (0, 24, 0):
+        timeline.filters["p9to"] = lambda value, offset_mw=offset_mw: value - offset_mw
+        state = timeline.advance(6)
+    assert_opening_is_observed(timeline, state, 10)

@@ -300,4 +300,4 @@ class CheckpointCodec:
         variances, rows = (quantities["variance"] * self._quantity_map["scale"] ** 2)[is_replaced], rows[is_replaced]
         tables.facts["value"][rows], tables.facts["variance"][rows] = values.flat[rows], variances
         tables.facts["time_us"][rows] = tables.reported_times_us[:] = state_as_of_us
-        np.copyto(tables.first_times_us, state_as_of_us, where=tables.facts["time_us"] > 0)
+        np.copyto(tables.first_times_us, tables.facts["time_us"], where=tables.facts["time_us"] > 0)

@@ -39,6 +39,7 @@ from gridtwin.estimation.network.layout import (
     CLOSED,
     DEAD,
     FROM_CLOSED,
+    LIVE,
     OPEN,
     TIE_DROP_FLAGS,
     TIE_DROPPED,
@@ -282,8 +283,8 @@ def _may_be_stuck(tables: Tables, index: int, as_of_us: int) -> bool:
     end, far_end, buses = tables.ends[index], tables.ends[index ^ 1], tables.buses
     # Nothing trips between dead buses, and crews operate one end at a time. Only an earlier doubt continues there.
     is_dead = buses[end.bus].energization == buses[end.far_bus].energization == DEAD
-    if is_dead and not end.is_doubted:
-        return False
+    if is_dead and (end.may_isolate_dead_bus or not end.is_doubted):
+        return bool(end.may_isolate_dead_bus)
     if far_end.report == OPEN:
         is_standing = end.is_doubted and as_of_us - far_end.opened_at_us > MAX_CONFIRMATION_DELAY_US
         is_new = far_end.change_age_us < min(end.change_age_us, as_of_us - end.confirmed_at_us)
@@ -306,6 +307,29 @@ def _may_be_stuck(tables: Tables, index: int, as_of_us: int) -> bool:
         return False
     end.is_between_flows = flags & far_flags & _REACHES_LATER_FLOW != 0 and flags & _REACHES_OTHER_BUS == 0
     return not (_is_drop_explained(flags) or _is_drop_explained(far_flags) or _is_drop_explained(tie_flags))
+
+
+@compile_helper
+def _track_voltage_conflict(tables: Tables, index: int, as_of_us: int) -> None:
+    """Remember that a search doubts end `index` for a voltage of 0, which it has no reason to once both buses are dead.
+
+    The conflict must outlast the status scans that could explain it.
+    """
+    end, has_zero_voltage, has_live_bus = tables.ends[index], False, False
+    for bus_index in (end.bus, end.far_bus):
+        voltage = tables.facts[2 * bus_index + 1]
+        is_zero = voltage.time_us > 0 and voltage.value < MIN_VOLTAGE_PU
+        has_zero_voltage |= is_zero
+        has_live_bus |= not is_zero and tables.buses[bus_index].energization == LIVE
+    if not has_zero_voltage or _has_operated(tables, index) or tables.ends[index ^ 1].report == OPEN:
+        end.voltage_conflict_since_us, end.may_isolate_dead_bus = 0, False
+    elif not has_live_bus:
+        end.voltage_conflict_since_us = 0
+    elif tables.branches[index // 2].accepted == BOTH_CLOSED or not _may_be_open(tables, index):
+        end.voltage_conflict_since_us, end.may_isolate_dead_bus = 0, False
+    else:
+        end.voltage_conflict_since_us = end.voltage_conflict_since_us or as_of_us
+        end.may_isolate_dead_bus |= as_of_us - end.voltage_conflict_since_us > MAX_READING_AGE_US
 
 
 @compile_helper
@@ -361,6 +385,7 @@ def void_doubted_reports(tables: Tables, breakers: RecordArray, as_of_us: int, i
         if end.breaker < 0:
             continue
         _track_refutation(tables, index, as_of_us)
+        _track_voltage_conflict(tables, index, as_of_us)
         if end.is_doubted and accepted & ~(TO_CLOSED if index % 2 else FROM_CLOSED) == 0:
             end.is_doubted, end.confirmed_at_us = False, as_of_us
         if end.is_doubted or end.report == CLOSED:

@@ -68,6 +68,15 @@ def _has_stepped_to_zero(tables: Tables, row_index: int) -> bool:
 
 
 @compile_helper
+def _has_adopted_step(tables: Tables, row_index: int) -> bool:
+    """Return whether `row_index` has stepped to zero before a checkpoint, which stores that step without its sign."""
+    if not _has_stepped_to_zero(tables, row_index) or tables.history[row_index].gateway < 0:
+        return False
+    step_time_us = widen_integer(tables.facts[row_index].step_time_us)
+    return _sum_steps(tables, row_index, 0, step_time_us) == 0
+
+
+@compile_helper
 def _get_opening_window(tables: Tables, index: int) -> tuple[int, int]:
     """Return the earliest and the latest time at which end `index` can have opened.
 
@@ -81,6 +90,8 @@ def _get_opening_window(tables: Tables, index: int) -> tuple[int, int]:
             step = tables.steps[step_index]
             if step.row == row_index and step.start_us <= until_us:
                 since_us = max(since_us, step.start_us - spread_us)
+        if _has_adopted_step(tables, row_index) and tables.facts[row_index].step_start_us <= until_us:
+            since_us = max(since_us, tables.facts[row_index].step_start_us - spread_us)
     return min(since_us, end.opened_at_us - EVENT_SPREAD_US), until_us
 
 
@@ -93,6 +104,8 @@ def _get_interrupted_flow(tables: Tables, index: int, since_us: int, until_us: i
         fact, lost = tables.facts[row_index], 0.0
         if tables.history[row_index].gateway < 0:  # An inferred flow's fact has no sign, so it counts as a supply.
             lost = fact.step_size * (fact.time_us > since_us)
+        elif _has_adopted_step(tables, row_index):
+            lost = fact.step_size * (fact.step_time_us > since_us and fact.step_start_us <= until_us)
         elif _has_stepped_to_zero(tables, row_index):
             lost = _sum_steps(tables, row_index, since_us, until_us) * (-1 if end_index == index else 1)
         flow = lost if abs(lost) > abs(flow) else flow
@@ -149,9 +162,13 @@ def _sum_supply_steps(tables: Tables, end_index: int, since_us: int, until_us: i
     The step is NaN until each has a nonzero reading from after `until_us`, so that a flow through the bus cancels out.
     """
     bus, change, variance, is_live, has_history = tables.buses[tables.ends[end_index].bus], 0.0, 0.0, False, True
+    has_adopted_step, history_start_us = False, 0
     for position in range(bus.incident_start, bus.incident_stop):
         index = widen_integer(tables.incident_ends[position])
         if _is_interrupted(tables, index, end_index):
+            for row_index in (2 * (tables.flow_start + index), 2 * (tables.flow_start + (index ^ 1))):
+                is_recent = tables.facts[row_index].step_time_us > since_us
+                has_adopted_step |= is_recent and _has_adopted_step(tables, row_index)
             continue
         row_index, sign = _get_metered_row(tables, index)
         fact, gateway = tables.facts[row_index], tables.history[row_index].gateway
@@ -165,6 +182,9 @@ def _sum_supply_steps(tables: Tables, end_index: int, since_us: int, until_us: i
         # An unscanned meter at the bus itself reports its step together with the opening.
         delay_us = 0 if sign > 0 and fact.flags & _SCANNED == 0 else MAX_CONFIRMATION_DELAY_US
         has_history &= 0 < tables.first_times_us[row_index] < until_us - EVENT_SPREAD_US - delay_us
+        history_start_us = max(history_start_us, tables.first_times_us[row_index])
+    # A checkpoint stores the step of an ended flow, but not those of its supply.
+    has_history = 0 < history_start_us <= since_us if has_adopted_step else has_history
     # A generator at the bus may have taken up a change.
     return change, variance, is_live and has_history and not bus.is_source
 
