@@ -13,6 +13,6 @@ scan had merged with the opening. Random scenarios showed both.
 
 **Test.** `tests/estimation/test_input_cards.py`.
 
-**Limit.** A later step cancels nothing, because a falling load would then hide a restoration. So a supply meter's error of more than
+**Open** (`tests/known_bugs/test_events_after_openings.py`). A later step cancels nothing, because a falling load would then hide a restoration. So a supply meter's error of more than
 about 3 s, or two scans, leaves the dead buses unknown.
 One random scenario with staggered 2 s scans, in which a generator stops 1 s after the opening, is newly unknown too.
