@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
+from gridtwin.log.administration import fetch_memberships
 from gridtwin.model.storage import encode_system
 from gridtwin.model.system import System
 from gridtwin.rollout.overrides import OverrideGuard
@@ -33,6 +34,8 @@ class ModelRollout:
         self._timeout_s = timeout_s
         self._report_progress = report_progress
         self._nodes = [node for node in context.config.nodes if node.role in AWAITED_ROLES]
+        self._shards: dict[str, int] = {}
+        """The shard of each present member, by name. The configuration has only the initial members."""
         self._progress: dict[NodeConfig, str] = {}
         """The last answer of each node: "preparing", "prepared" or "unreachable"."""
 
@@ -67,6 +70,7 @@ class ModelRollout:
         earlier = await self.retry_request(lambda: models.list_activations(base))
         record = await self.retry_request(lambda: models.store.put_model(description, b"".join(chunks), earlier))
         change = ModelChange(system.content_hash, record, base.activation)
+        await self.retry_request(self._read_memberships)
         self._report_progress(f"Stored model {system.content_hash}; {len(self._nodes)} nodes are preparing it")
         requests = [asyncio.create_task(self._request_preparation(node, change)) for node in self._nodes]
         try:
@@ -78,13 +82,20 @@ class ModelRollout:
         await asyncio.gather(*(self._wait_until_active(node, change) for node in self._nodes))
         return activation
 
+    async def _read_memberships(self) -> None:
+        memberships = await fetch_memberships(self._context.metadata, self._context.config)
+        self._shards = {name: membership.shard for membership in memberships for name in membership.names}
+        names = {node.name for node in self._nodes}
+        self._nodes += (node for membership in memberships for node in membership.members if node.name not in names)
+
     async def _request_preparation(self, node: NodeConfig, change: ModelChange) -> None:
         client = self._context.peers.get(node.rpc_address)
         # The replicas of a shard take turns, so that a quorum and the frames never wait for one that is preparing.
+        shard = self._shards.get(node.name)
         peers = [
             other
             for other in self._nodes[: self._nodes.index(node)]
-            if node.shard is not None and other.shard == node.shard
+            if shard is not None and self._shards.get(other.name) == shard
         ]
         while any(self._progress.get(peer, "preparing") == "preparing" for peer in peers):
             await asyncio.sleep(POLL_INTERVAL_S / 2)
@@ -101,10 +112,10 @@ class ModelRollout:
         """An unreachable node catches up when it returns, but its peers must be able to serve without it."""
         groups: dict[str, list[str]] = {}
         for node in self._nodes:
-            name = f"shard {node.shard}" if node.shard is not None else f"role {node.role}"
+            name = f"shard {self._shards[node.name]}" if node.name in self._shards else f"role {node.role}"
             groups.setdefault(name, []).append(self._progress.get(node, "preparing"))
         obstacles = [node.name for node in self._nodes if self._progress.get(node, "preparing") == "preparing"]
-        groups.pop("role log", None)  # Spares.
+        groups.pop("role log", None)  # Spares and former members.
         return obstacles + [
             f"every node of {name}" for name, states in groups.items() if set(states) == {"unreachable"}
         ]
