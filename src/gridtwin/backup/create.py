@@ -26,7 +26,7 @@ from gridtwin.log.archive import Archive
 from gridtwin.log.blobs import BlobRef, BlobStore
 from gridtwin.log.client import ShardClient
 from gridtwin.log.entries import Entry
-from gridtwin.log.export import DescribeEntries, EntryRange, GetEntryCounts
+from gridtwin.log.export import DescribeEntries, EntryRange, GetEntryCounts, ListLostOverrides
 from gridtwin.log.membership import fetch_changed_memberships, fetch_membership
 from gridtwin.log.mounts import require_mounted_location
 from gridtwin.log.object_stores import is_same_location
@@ -97,6 +97,8 @@ class BackupRun:
         seed, manifest = await self._read_metadata()
         required_blobs = await self._list_required_blobs(seed)
         member_names = {item.shard: item.names for item in await fetch_changed_memberships(context.metadata)}
+        # Before the counts, which then include the withdrawals that each accepted loss has caused.
+        lost_overrides = await self._fetch_lost_overrides()
         entry_counts = await self._fetch_entry_counts()
         later_head, later_manifest = await self._read_head()
         if later_manifest.activation != manifest.activation:
@@ -131,6 +133,7 @@ class BackupRun:
             audit_files,
             has_file_copies=True,
             member_names=member_names,
+            lost_overrides=lost_overrides,
         )
         await self._save_snapshot(state)
         return state
@@ -184,6 +187,15 @@ class BackupRun:
             return await self._try_replicas(shard, lambda peer: peer.call(GetEntryCounts(shard), dict[int, int], 5.0))
 
         return dict(zip(shards, await asyncio.gather(*map(fetch_counts, shards)), strict=True))
+
+    async def _fetch_lost_overrides(self) -> dict[int, list[Segment]]:
+        shards = range(self._context.config.total_shard_count)
+
+        async def fetch_tombstones(shard: int) -> list[Segment]:
+            request = ListLostOverrides(shard)
+            return await self._try_replicas(shard, lambda peer: _call_if_supported(peer, request, list[Segment])) or []
+
+        return dict(zip(shards, await asyncio.gather(*map(fetch_tombstones, shards)), strict=True))
 
     def _open_backup(self, manifest: Manifest) -> ClusterState | None:
         """Continue from the last snapshot, and return the state of the last complete one."""
@@ -339,12 +351,18 @@ class BackupRun:
 
 async def _list_audit_trails(client: RpcClient) -> list[str]:
     """A node of release 0.3.0 does not know the request, and has only its own files, whose name is empty."""
+    trails = await _call_if_supported(client, ListAuditTrails(), dict[str, tuple[int, int]])
+    return [""] if trails is None else list(trails)
+
+
+async def _call_if_supported(client: RpcClient, request: msgspec.Struct, reply_type: type[Result]) -> Result | None:
+    """Return None if the node's release does not know `request`."""
     try:
-        return list(await client.call(ListAuditTrails(), dict[str, tuple[int, int]], REQUEST_TIMEOUT_S))
+        return await client.call(request, reply_type, REQUEST_TIMEOUT_S)
     except UnavailableError as error:
         if "no handler" not in str(error):
             raise
-        return [""]
+        return None
 
 
 async def _fetch_segment(request: DescribeEntries, client: RpcClient) -> tuple[Segment, bytes]:

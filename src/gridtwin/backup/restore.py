@@ -7,7 +7,7 @@ import contextlib
 import os
 import secrets
 import shutil
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path, PurePosixPath
 from typing import NamedTuple
 
@@ -41,10 +41,10 @@ from gridtwin.model.storage import load_system
 from gridtwin.model.times import get_system_time_us
 from gridtwin.runtime.config import ClusterConfig, LogConfig, NodeConfig
 from gridtwin.runtime.config_file import CONFIG_FILE_NAME, save_config, validate_config
-from gridtwin.runtime.credentials import PUBLIC_ROLES, REVOCATION_CACHE_NAME
+from gridtwin.runtime.credentials import PUBLIC_ROLES, REVOCATION_CACHE_NAME, CredentialRecord
 from gridtwin.runtime.files import RESTORE_TOKEN_NAME, write_checked_json, write_file_atomically
 from gridtwin.runtime.security import SecretPaths
-from gridtwin.telemetry.overrides import MAX_OVERRIDE_DURATION_US, Override, encode_override
+from gridtwin.telemetry.overrides import MAX_OVERRIDE_DURATION_US, Override, encode_override, is_override
 from gridtwin.versions.witness import RESTORED_VERSION_NAME
 
 """In each directory that an unfinished restore has created, and that its repetition may therefore delete."""
@@ -96,14 +96,18 @@ def restore_cluster(
         if name != CONFIG_FILE_NAME and _is_needed_on_host(name, options.host):
             (directory / name).parent.mkdir(mode=0o700, parents=True, exist_ok=True)
             _restore_file(backup, checksum, directory / name)
-    seed = msgspec.msgpack.decode(backup.read_file(state.metadata), type=Seed)
+    seed = _read_seed(backup, state)
+    if options.snapshot_number is not None:
+        seed.credential_records += _read_later_credential_records(backup, number, report)
     for node in nodes:
         _restore_node_files(
             backup, state, seed, node, node_directories[node.name], report if options.accepts_loss else None
         )
     with contextlib.ExitStack() as stack:
         shards = {
-            shard: _ShardWriter(backup, config.log, shard, paths, state.as_of_us, stack)
+            shard: _ShardWriter(
+                backup, config.log, shard, paths, state.as_of_us, stack, state.lost_overrides.get(shard, ())
+            )
             for shard in range(config.total_shard_count)
             if (paths := [node_directories[node.name] for node in nodes if node.shard == shard])
         }
@@ -131,6 +135,32 @@ def _select_snapshot(backup: Backup, number: int | None) -> tuple[int, ClusterSt
     if number not in (None, found[0]):
         raise NotFoundError(f"snapshot={number} is not the end of a backup; the one before it is {found[0]}")
     return found
+
+
+def _read_seed(backup: Backup, state: ClusterState) -> Seed:
+    return msgspec.msgpack.decode(backup.read_file(state.metadata), type=Seed)
+
+
+def _read_later_credential_records(
+    backup: Backup, number: int, report: Callable[[str], None]
+) -> list[CredentialRecord]:
+    """Return those of the newest readable snapshot after `number`. Its damage may be why `number` was chosen."""
+
+    @contextlib.contextmanager
+    def report_damage() -> Iterator[None]:
+        try:
+            yield
+        except (InvalidInputError, CorruptSegmentError) as error:
+            report(f"warning: the revocations of a later snapshot are not restored: {error}")
+
+    with report_damage():
+        for later_number in range(backup.find_last_number(), number, -1):
+            with report_damage():
+                if (state := backup.read_snapshot(later_number).state) is not None:
+                    records = _read_seed(backup, state).credential_records
+                    report(f"Credentials that were revoked or replaced up to snapshot {later_number} stay invalid")
+                    return records
+    return []
 
 
 def _choose_archive(config: LogConfig, options: RestoreOptions, backup_location: str) -> LogConfig:
@@ -259,13 +289,16 @@ class _ShardWriter:
         node_directories: list[Path],
         as_of_us: int,
         stack: contextlib.ExitStack,
+        lost_overrides: Sequence[Segment] = (),
     ) -> None:
+        self._lost_overrides = lost_overrides
         self._shard, self._as_of_us = shard, as_of_us
         self._tombstones: list[Segment] = []
         self._stores = [
             stack.enter_context(contextlib.closing(SegmentStore(path / f"shard-{shard}"))) for path in node_directories
         ]
         self._source = Archive(backup.objects, shard, self._stores[0].temporary_directory / "backup")
+        self._stores[0].codec, self._stores[0].archive = ParquetCodec(), self._source
         self._archive_objects = open_archive_objects(config)
         self._entry_counts: dict[int, int] = {}
         if self._archive_objects is not None:
@@ -278,7 +311,10 @@ class _ShardWriter:
             raise InvalidInputError(f"the backup lacks the entries before segment {segment} of shard {self._shard}")
         self._entry_counts[segment.stream_id] = segment.end_index
         try:
-            self._copy_segment(segment)
+            if self._find_accepted_losses(segment):
+                self._copy_without_lost_overrides(segment)
+            else:
+                self._copy_segment(segment)
         except CorruptSegmentError as error:
             if not self._is_damaged(segment):
                 raise
@@ -286,8 +322,37 @@ class _ShardWriter:
                 raise InvalidInputError(f"{error}; --accept-loss restores all but the damaged segments") from error
             self._salvage_segment(segment, report_loss)
 
+    def _find_accepted_losses(self, segment: Segment) -> list[Segment]:
+        """Return the tombstones with which the cluster has replaced entries of `segment` since it was copied."""
+        return [
+            item
+            for item in self._lost_overrides
+            if segment.deletion is None and item.stream_id == segment.stream_id
+            if item.first_index < segment.end_index and segment.first_index < item.end_index
+        ]
+
+    def _omit_lost_overrides(self, segment: Segment, entries: Iterable[Entry]) -> dict[int, Entry]:
+        """The cluster no longer listed them, so nobody could withdraw them. Lost readings are restored."""
+        ranges = [range(item.first_index, item.end_index) for item in self._find_accepted_losses(segment)]
+        return {
+            entry.index: entry
+            for entry in entries
+            if not (any(entry.index in indexes for indexes in ranges) and is_override(entry.payload))
+        }
+
+    def _copy_without_lost_overrides(self, segment: Segment) -> None:
+        self._source.download_segment(segment).unlink()  # Raises CorruptSegmentError before anything is installed.
+        segment, indexes = self._source.load_index(segment), range(segment.first_index, segment.end_index)
+        entries = self._omit_lost_overrides(segment, self._stores[0].read_segment(segment, indexes))
+        accepted_us = max(item.summarize().max_event_us for item in self._find_accepted_losses(segment))
+        for piece in split_segment(segment, entries, accepted_us):
+            if isinstance(piece, list):
+                self._install_entries(piece, segment.sealed_us)
+            else:
+                self._copy_segment(piece)
+
     def _salvage_segment(self, segment: Segment, report_loss: Callable[[str], None]) -> None:
-        entries = self._source.read_intact_entries(segment)
+        entries = self._omit_lost_overrides(segment, self._source.read_intact_entries(segment).values())
         with contextlib.suppress(CorruptSegmentError):
             segment = self._source.load_index(segment)
         for piece in split_segment(segment, entries, self._as_of_us):
@@ -306,9 +371,7 @@ class _ShardWriter:
 
     def withdraw_doubtful_reports(self) -> list[Override]:
         """Return the overrides that a lost one may have replaced. Each host writes the same stream of withdrawals."""
-        reader = self._stores[0]
-        reader.codec, reader.archive = ParquetCodec(), self._source
-        overrides = find_doubtful_overrides(reader, self._tombstones, self._as_of_us)
+        overrides = find_doubtful_overrides(self._stores[0], self._tombstones, self._as_of_us)
         if withdrawals := create_withdrawals(overrides, self._tombstones):
             payloads, start_us = [*map(encode_override, withdrawals)], withdrawals[0].created_at_us
             stream_id = create_stream_id(StreamKind.LIVE, xxh3_64_intdigest(b"".join(payloads)))

@@ -45,6 +45,8 @@ class ClusterState(msgspec.Struct):
     """Release 0.3.0 wrote no `file-copies/`."""
     member_names: dict[int, list[str]] = {}
     """Of each shard that no longer has its initial members."""
+    lost_overrides: dict[int, list[Segment]] = {}
+    """Each shard's tombstones that can stand for an override. An earlier snapshot may still have their entries."""
 
 
 class Snapshot(msgspec.Struct):

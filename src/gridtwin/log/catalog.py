@@ -337,6 +337,11 @@ class Catalog:
             raise self.report_corruption("the index by retention contradicts a segment")
         return segments
 
+    def find_lost_override_tombstones(self) -> list[Segment]:
+        """Return those of accepted losses that can stand for an override. It reads every row."""
+        segments = self._select("retention_start_us IS NULL AND stream_id & 3 = ?", StreamKind.LIVE)
+        return [segment for segment in segments if segment.summarize().newest_override_us]
+
     def find_newest_sealed_us(self) -> int | None:
         """It reads every row."""
         ((sealed_us,),) = self._query("SELECT max(sealed_us) FROM segments")

@@ -6,6 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from gridtwin.errors import UnavailableError
+from gridtwin.log.entries import LOSS_MARKER_STREAM_ID
 from gridtwin.log.replica import Replica
 from gridtwin.log.segment import Segment
 from gridtwin.protocol.rpc import RpcServer
@@ -15,6 +16,12 @@ COMPLETENESS_TIMEOUT_S = 2.0
 
 class GetEntryCounts(msgspec.Struct):
     """Answered with each stream's count, which includes every entry that was acknowledged before the request."""
+
+    shard: int
+
+
+class ListLostOverrides(msgspec.Struct):
+    """Answered with the tombstones of accepted losses that can stand for an override."""
 
     shard: int
 
@@ -45,6 +52,11 @@ def register_export_handlers(server: RpcServer, replica: Replica) -> None:
         await replica.wait_until_complete(COMPLETENESS_TIMEOUT_S)
         return {key: stream.visible_count for key, stream in replica.core.streams.items() if stream.visible_count}
 
+    async def list_lost_overrides(request: ListLostOverrides) -> list[Segment]:
+        if LOSS_MARKER_STREAM_ID not in await get_counts(GetEntryCounts(request.shard)):
+            return []
+        return await asyncio.to_thread(replica.store.catalog.find_lost_override_tombstones)
+
     def describe_entries(request: DescribeEntries) -> EntryRange:
         require_shard(request.shard)
         store = replica.store
@@ -59,4 +71,5 @@ def register_export_handlers(server: RpcServer, replica: Replica) -> None:
         return described
 
     server.register(GetEntryCounts, get_counts)
+    server.register(ListLostOverrides, list_lost_overrides)
     server.register(DescribeEntries, lambda request: asyncio.to_thread(describe_entries, request))

@@ -1,0 +1,72 @@
+"""A restore revives nothing that had ended before the newest snapshot, although an earlier snapshot has it."""
+
+import contextlib
+
+import pytest
+
+from gridtwin.backup.create import BackupRun
+from gridtwin.backup.restore import RestoreOptions, _ShardWriter, restore_cluster
+from gridtwin.backup.snapshots import Backup
+from gridtwin.cluster.initialization import initialize_cluster
+from gridtwin.cluster.supervisor import Supervisor
+from gridtwin.model.times import get_system_time_us
+from gridtwin.runtime.config import LogConfig
+from gridtwin.runtime.credentials import REVOCATION_CACHE_NAME, CredentialRegistry, Principal
+from tests.archive.support import NAMES, create_client_context
+from tests.archive.test_loss import (
+    accept_loss,
+    append_override,
+    copy_log,
+    damage_segment,
+    end_segment,
+    list_active_overrides,
+)
+from tests.archive.test_lost_model import LAYOUT
+from tests.cluster.test_commands import run_command
+from tests.log.harness import LogCluster, flip_byte
+
+
+async def test_a_restore_omits_the_overrides_of_an_accepted_loss_and_keeps_its_readings(tmp_path, peers):
+    start_us = get_system_time_us() - 10**8
+    async with LogCluster(tmp_path / "original") as cluster:
+        await append_override(cluster, "breaker_position", 1, start_us, 10**10)
+        await cluster.append("a0", b"reading", start_us - 1)
+        await append_override(cluster, "suppression", 2, start_us, 10**10)
+        await end_segment(cluster)
+        await append_override(cluster, "breaker_position", 3, start_us + 10**7, 10**10)
+        await end_segment(cluster)
+        backup, segments = await copy_log(cluster, tmp_path)
+        await damage_segment(cluster, 0)
+        await accept_loss(cluster, peers)
+        lost_overrides = await BackupRun(
+            create_client_context(cluster), tmp_path, backup, print
+        )._fetch_lost_overrides()
+    with contextlib.ExitStack() as stack:
+        paths = [tmp_path / "restored" / name for name in NAMES]
+        writer = _ShardWriter(backup, LogConfig(), 0, paths, get_system_time_us(), stack, lost_overrides[0])
+        for segment in segments:
+            writer.add_segment(segment, None)
+    async with LogCluster(tmp_path / "restored") as cluster:
+        assert await list_active_overrides(cluster, "b0") == [("breaker_position", 3)]
+        assert await cluster.read_payloads("b0", None, 0, start_us - 1) == [b"reading"]
+
+
+def test_an_earlier_snapshot_gets_the_revocations_of_the_newest_intact_one(small_system, tmp_path):
+    config_path, location = initialize_cluster(tmp_path / "grid", small_system, LAYOUT), tmp_path / "backup"
+    with Supervisor(config_path) as supervisor:
+        supervisor.wait_until_ready()
+        run_command("backup", config_path, location)
+        for name in ("viewer", "operator"):
+            run_command("credentials", "revoke", config_path, name)
+            run_command("backup", config_path, location)
+
+    def restore_revoked_names(directory):
+        restore_cluster(Backup(str(location), None), directory, RestoreOptions(snapshot_number=1), print)
+        registry = CredentialRegistry(b"key")
+        registry.load_cache(directory / "data" / "api-0" / REVOCATION_CACHE_NAME)
+        return [name for name in ("viewer", "operator", "administrator") if registry.is_revoked(Principal(name, name))]
+
+    assert restore_revoked_names(tmp_path / "intact") == ["viewer", "operator"]
+    for path in location.glob("snapshot*/00000003"):
+        flip_byte(path, 30)
+    assert restore_revoked_names(tmp_path / "damaged") == ["viewer"]
