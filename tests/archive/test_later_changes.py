@@ -2,8 +2,6 @@
 
 import contextlib
 
-import pytest
-
 from gridtwin.backup.create import BackupRun
 from gridtwin.backup.restore import RestoreOptions, _ShardWriter, restore_cluster
 from gridtwin.backup.snapshots import Backup

@@ -30,6 +30,17 @@ class RotationStep(StrEnum):
     RETIRE = "retire"
 
 
+async def _wait_for_nodes(cluster: Connections) -> None:
+    from gridtwin.cluster.revocations import REPLY_COUNT, wait_for_copies
+
+    if not await wait_for_copies(cluster.config, cluster.peers, cluster.registry):
+        typer.echo(
+            f"warning: fewer than {REPLY_COUNT} log and API nodes have confirmed the change, so a loss of the "
+            "metadata store could undo it; start them, or run `gridtwin metadata snapshot`",
+            err=True,
+        )
+
+
 def issue_credential(
     config_path: ConfigArgument,
     name: NameArgument,
@@ -58,7 +69,13 @@ def issue_credential(
     if shard is not None and not addresses:
         membership, _ = run_operation(config, lambda cluster: fetch_membership(cluster.store, config, shard))
         addresses = tuple(node.public_address for node in membership.members)
-    credential = run_operation(config, lambda cluster: cluster.registry.issue(cluster.store, role.value, name))
+
+    async def issue(cluster: Connections) -> str:
+        credential = await cluster.registry.issue(cluster.store, role.value, name)
+        await _wait_for_nodes(cluster)
+        return credential
+
+    credential = run_operation(config, issue)
     profile = create_profile(config, credential, shard)
     tls = "always" if address and not is_loopback(config.nodes[0].host) else profile.tls  # Also through a tunnel.
     save_profile(replace(profile, addresses=addresses or profile.addresses, tls=tls), output)
@@ -91,6 +108,7 @@ def revoke_credential(
                 f"No person has name={name!r}, but a restore may have forgotten one; check the spelling", err=True
             )
         await registry.revoke(store, name, is_gateway=gateway)
+        await _wait_for_nodes(cluster)
 
     run_operation(config, revoke)
     typer.echo(f"Revoked {name}")

@@ -219,6 +219,11 @@ class CredentialRegistry:
     def get_records(self) -> list[CredentialRecord]:
         return [record for _, record in sorted(self._records.items())]
 
+    def is_covered_by(self, records: list[CredentialRecord]) -> bool:
+        """Return whether this registry's records add nothing to another node's `records`."""
+        others = {_get_subject(record.principal.role, record.principal.name): record for record in records}
+        return all(record.merge_record(others.get(key)) == others.get(key) for key, record in self._records.items())
+
     def get_people(self) -> dict[str, CredentialRecord]:
         """Return each person's latest record by name. A new cluster has one person per role, named after it."""
         records = [CredentialRecord(Principal(role, role)) for role in PERSON_ROLES] + self.get_records()
