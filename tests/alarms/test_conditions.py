@@ -266,3 +266,26 @@ def test_single_pause_or_skipped_versions_end_no_alarm(grid, intervals_us, versi
     grid.advance(2)
     grid.set_loading(40)
     assert not any(evaluate_spaced_versions(grid, intervals_us, version_step))
+
+
+def test_a_breaker_keeps_its_alarm_when_its_first_status_sensor_gets_another_id(grid):
+    """The first two breakers exchange their IDs."""
+
+    def raise_conflict(row):
+        grid.state.breakers["flags"][row] = ValueFlag.CONFLICT
+        (condition,) = grid.advance(5)
+        return condition
+
+    raised, model = raise_conflict(0), describe_model(grid.system)
+    model.breakers.id[:2] = model.breakers.id[1::-1]
+    elements = describe_elements(grid.system, model)
+    previous, grid.tracker = grid.tracker, ConditionTracker(grid.system, elements, [raised])
+    grid.tracker.inherit_timers(previous)
+    (renamed,) = grid.advance(20)
+    assert (renamed.key, renamed.element_id, renamed.ended_at) == (raised.key, model.breakers.id[0], None)
+    grid.tracker = ConditionTracker(grid.system, elements, [renamed])
+    assert grid.advance(20) == []
+    assert raise_conflict(1).key != raised.key
+    grid.state.breakers["flags"][0] = 0
+    assert [(item.key, bool(item.ended_at)) for item in grid.advance(20)] == [(raised.key, True)]
+    assert raise_conflict(0).key == raised.key

@@ -1,7 +1,7 @@
 """The identities, names and locations of everything that can have an alarm."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -19,6 +19,8 @@ class Elements:
     names: Sequence[str]
     areas: IndexArray
     buses: IndexArray | None = None
+    branch_ends: Sequence[tuple[int | str, int]] = ()
+    """Of breakers: (branch key, side). Their `keys` change with their first status sensor."""
 
 
 def describe_elements(system: System, model: GridModel) -> dict[str, Elements]:
@@ -30,11 +32,15 @@ def describe_elements(system: System, model: GridModel) -> dict[str, Elements]:
     def locate(kind: str, keys: Sequence[int | str], ids: Sequence[int | str], buses: IndexArray) -> Elements:
         return Elements(keys, ids, list_display_names(model, kind), bus_areas[buses], buses)
 
+    branch_keys = [model.branches.key[row] for row in breakers.branch_index.tolist()]
+    branch_ends = list(zip(branch_keys, breakers.side.tolist(), strict=True))
     gateway_ids, areas = model.gateway_ids, range(area_count)
     return {
         "bus": locate("bus", model.buses.id, model.buses.id, np.arange(len(bus_areas), dtype=np.int32)),
         "branch": locate("branch", model.branches.key, model.branches.id, branches.from_bus_index),
-        "breaker": locate("breaker", model.breakers.id, model.breakers.id, breaker_buses),
+        "breaker": replace(
+            locate("breaker", model.breakers.id, model.breakers.id, breaker_buses), branch_ends=branch_ends
+        ),
         "gateway": Elements(gateway_ids, gateway_ids, gateway_ids, get_gateway_areas(system)),
         "area": Elements(areas, areas, [f"Area {area}" for area in areas], np.array(areas, np.int32)),
     }

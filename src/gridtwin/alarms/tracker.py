@@ -1,6 +1,6 @@
 """Turns a sequence of versions into the changes of alarm conditions. Work in Python is per change, not per element."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, cast
 
 import numpy as np
@@ -38,12 +38,38 @@ class _KindTracker:
         self._is_active = np.zeros(len(elements.keys), np.bool_)
         self._is_marked_unknown = np.zeros(len(elements.keys), np.bool_)
         self._worst = np.full(len(elements.keys), np.nan)
+        self._breaker_keys: dict[int, str] = {}
+        """The key of each breaker's listed condition, by row. It may contain an earlier ID."""
 
-    def adopt_conditions(self, conditions: Sequence[Condition], as_of_us: int) -> Iterator[Condition]:
+    def _match_breakers(
+        self, conditions: Sequence[Condition], successor_rows: Mapping[int | str, int]
+    ) -> dict[str, int]:
+        """Return the row of each condition's key. No two conditions get the same row."""
+        rows = {element_id: row for row, element_id in enumerate(self.elements.ids)} | dict(successor_rows)
+        for condition in sorted(
+            conditions, key=lambda item: (item.element_id not in successor_rows, bool(item.ended_at))
+        ):
+            if (row := rows.get(condition.element_id)) is not None:
+                self._breaker_keys.setdefault(row, condition.key)
+        return {key: row for row, key in self._breaker_keys.items()}
+
+    def _choose_key(self, row: int) -> str:
+        if row in self._breaker_keys:
+            return self._breaker_keys[row]
+        key = f"{self.kind}/{self.elements.keys[row]}"
+        while key in self._breaker_keys.values():  # Another breaker had this ID when its condition was raised.
+            key += f"/{row}"
+        return key
+
+    def adopt_conditions(
+        self, conditions: Sequence[Condition], as_of_us: int, successor_rows: Mapping[int | str, int]
+    ) -> Iterator[Condition]:
         """Continue the active ones of `conditions`, and yield all that the model has renamed or removed."""
         if not conditions:
             return
         rows, ids = {f"{self.kind}/{key}": row for row, key in enumerate(self.elements.keys)}, set(self.elements.ids)
+        if self.elements.branch_ends:
+            rows = self._match_breakers(conditions, successor_rows)
         for condition in conditions:
             if (row := rows.get(condition.key)) is None:
                 element_id = REMOVED_ELEMENT_ID if condition.element_id in ids else condition.element_id
@@ -80,7 +106,7 @@ class _KindTracker:
 
     def raise_condition(self, finding: Finding, row: int, cause: Cause) -> Condition:
         condition = Condition(
-            key=f"{self.kind}/{self.elements.keys[row]}",
+            key=self._choose_key(row),
             kind=self.kind,
             element_kind=cast(Any, RULES[self.kind].element_kind),
             group=cause.group,
@@ -124,8 +150,8 @@ class _KindTracker:
 
 def _match_rows(elements: Elements, previous: Elements) -> tuple[IndexArray, IndexArray]:
     """Return the rows in `elements` and in `previous` of the elements that both have."""
-    previous_rows = {key: row for row, key in enumerate(previous.keys)}
-    matches = np.array([previous_rows.get(key, -1) for key in elements.keys], np.int32)
+    previous_rows = {key: row for row, key in enumerate(previous.branch_ends or previous.keys)}
+    matches = np.array([previous_rows.get(key, -1) for key in elements.branch_ends or elements.keys], np.int32)
     return np.flatnonzero(matches >= 0).astype(np.int32), matches[matches >= 0]
 
 
@@ -138,6 +164,8 @@ class ConditionTracker:
         self._causes = CauseFinder(system, elements)
         self._kinds = {kind: _KindTracker(kind, elements[rule.element_kind]) for kind, rule in RULES.items()}
         self._inherited = active
+        self._successor_rows: dict[int | str, int] = {}
+        """The row of each breaker, by its ID in the previous tracker's model."""
         self._as_of_us: int | None = None
         self._version = 0
         self._injection_remaining_us = np.zeros(len(elements["bus"].keys), np.int64)
@@ -151,6 +179,9 @@ class ConditionTracker:
         for kind, tracker in self._kinds.items():
             rows, previous_rows = matches[RULES[kind].element_kind]
             tracker.timers[rows] = previous._kinds[kind].timers[previous_rows]
+        rows, previous_rows = matches["breaker"]
+        previous_ids = [previous.elements["breaker"].ids[row] for row in previous_rows.tolist()]
+        self._successor_rows = dict(zip(previous_ids, rows.tolist(), strict=True))
         rows, previous_rows = matches["bus"]
         self._injection_remaining_us[rows] = previous._injection_remaining_us[previous_rows]
         rows, previous_rows = matches["gateway"]
@@ -182,7 +213,8 @@ class ConditionTracker:
         """Sample a version, and return the conditions that have changed, each once."""
         changed: list[Condition] = []
         for kind, tracker in self._kinds.items():
-            changed += tracker.adopt_conditions([item for item in self._inherited if item.kind == kind], as_of_us)
+            conditions = [item for item in self._inherited if item.kind == kind]
+            changed += tracker.adopt_conditions(conditions, as_of_us, self._successor_rows)
         findings = self.sample_version(state, areas, version, as_of_us)
         for kind, tracker in self._kinds.items():
             finding = findings[kind]
