@@ -10,7 +10,7 @@ model changes (S13, S19).
 [K4](bug-K4-replay-fills-narrow-uplink.md) removed causes of starvation and growth. Only the storm was measured again.
 
 **Test.** tests/known_bugs/test_full_size.py, which runs only on request, because it needs an idle machine with 32 cores. Its cases have not
-been run as tests, and S33 has none.
+been run as tests. That of S33 restarts all workers together, as an upgrade does, but within one release.
 
 **Memory on a small grid.** A 50-minute run on 600 buses had 20,000 readings a second, retention of 10 minutes, 30 node faults, ten model changes and
 about 9,000 abandoned requests. Of another person's 1,105 reads, only one, to a node that was down, failed. The servers' memory by sixth was 5.53, 5.89, 5.99,
