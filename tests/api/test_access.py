@@ -152,14 +152,15 @@ async def test_refused_override_is_audited_and_the_record_outlives_its_node(clus
     assert (record.name, record.path, record.status, json.loads(record.body)) == ("viewer", "/v1/overrides", 403, body)
 
 
-def test_audit_file_with_a_torn_line_keeps_its_other_records(tmp_path):
+@pytest.mark.parametrize("torn_write", [b'\n{"id": "torn', bytes(20), bytes(20) + b'torn"}'])
+def test_audit_file_with_a_torn_line_keeps_its_other_records(tmp_path, torn_write):
     path = tmp_path / "audit.jsonl"
     for record_id in "ab":
         AuditFiles(tmp_path).append_record(
             AuditRecord(id=record_id, time="", name="", role="", method="", path="", body="")
         )
         with path.open("ab") as file:
-            file.write(b'\n{"id": "torn')
+            file.write(torn_write)
     assert [record.id for record in AuditFiles(tmp_path).read_records(AuditQuery(10))] == ["b", "a"]
 
 

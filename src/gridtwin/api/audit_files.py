@@ -226,7 +226,8 @@ def _append_checksum(fields: bytes) -> bytes:
 
 def _decode_backwards(data: bytes) -> Iterator[AuditRecord]:
     """A damaged record is omitted, so that a query takes it from another copy."""
-    for line in reversed(data.split(b"\n")):
+    # After a power loss, NUL bytes can stand for an unsynced record, including its leading newline.
+    for line in reversed(data.replace(b"}\0", b"}\n").split(b"\n")):
         fields, key, _ = line.rpartition(_CHECKSUM_KEY)
         if key and line != _append_checksum(fields):
             logger.error("audit_record_damaged", line=repr(line[:200]))
