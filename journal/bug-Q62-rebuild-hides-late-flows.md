@@ -10,6 +10,9 @@
 8 last arrivals of late batches, one for each 2.1 s of event time. The review tests every arrival that any replica lists.
 Of a longer replay, it tests those that are listed at a pass, and the newest time.
 
+**First attempt.** In 1 of 100 random histories, a restart then overruled a report whose dispute had been settled. The review also acted on status changes
+in its past states; it now uses only flows (tests/history/test_late_flow_review.py).
+
 **Test.** tests/telemetry/test_late_evidence.py.
 
 **Cost.** 128 bytes for each gateway, and more past states after a replay: still at most two for each report, gateway and pass.

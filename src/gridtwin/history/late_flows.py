@@ -159,7 +159,8 @@ class LateFlowReviewer:
     ) -> list[Contradiction]:
         state = await self._states.compute_unstored_state(head, as_of_us, area)
         frames, _ = await ScanClient(self._shards).fetch_frames(system.content_hash, head, as_of_us, [area])
-        return list(find_contradictions(system, area, frames[area], state))
+        # The live tables evaluate the statuses, together with the later ones.
+        return list(find_contradictions(system, area, frames[area], state, includes_statuses=False))
 
     async def _wait_for_head(self, min_as_of_us: int) -> Manifest:
         while (head := await self._reader.get_head()).as_of_us < min_as_of_us:

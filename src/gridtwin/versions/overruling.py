@@ -46,7 +46,9 @@ class Contradiction(NamedTuple):
     """True for a status change after which the flows still have the reported position."""
 
 
-def find_contradictions(system: System, area: int, frame: Frame, state: State) -> Iterator[Contradiction]:
+def find_contradictions(
+    system: System, area: int, frame: Frame, state: State, includes_statuses: bool = True
+) -> Iterator[Contradiction]:
     for row in np.flatnonzero(frame.breakers["override_position"]).tolist():
         evidence, result = frame.breakers[row], state.breakers[row]
         breaker, reported = int(system.partition.breaker_start[area]) + row, Position(evidence["override_position"])
@@ -60,7 +62,7 @@ def find_contradictions(system: System, area: int, frame: Frame, state: State) -
             yield Contradiction(*subject, int(result["evidence_age_us"]), True)
         elif evidence["evidence"] == Evidence.OVERRIDE and result["flags"] & ValueFlag.CONFLICT:
             yield Contradiction(*subject, _get_reading_age_us(system, area, frame, breaker), True)
-        if evidence["evidence"] == Evidence.CONFLICT:  # With a crew report, it means a status reading that differs.
+        if includes_statuses and evidence["evidence"] == Evidence.CONFLICT:  # A status reading differs from the report.
             is_expired = bool(evidence["evidence_age_us"] > MAX_READING_AGE_US)
             if evidence["change_age_us"] < NO_AGE_US:
                 yield Contradiction(*subject, int(evidence["change_age_us"]), True, is_expired)
