@@ -1,14 +1,18 @@
-"""A restore revives nothing that had ended before the newest snapshot, although an earlier snapshot has it."""
+"""Backups and restores of a cluster that has changed since its first snapshot."""
 
 import contextlib
+
+import pytest
 
 from gridtwin.backup.create import BackupRun
 from gridtwin.backup.restore import RestoreOptions, _ShardWriter, restore_cluster
 from gridtwin.backup.snapshots import Backup
 from gridtwin.cluster.initialization import initialize_cluster
 from gridtwin.cluster.supervisor import Supervisor
+from gridtwin.errors import InvalidInputError
+from gridtwin.log.membership import NodeRecord, update_node_record
 from gridtwin.model.times import get_system_time_us
-from gridtwin.runtime.config import LogConfig
+from gridtwin.runtime.config import LogConfig, NodeConfig
 from gridtwin.runtime.credentials import REVOCATION_CACHE_NAME, CredentialRegistry, Principal
 from tests.archive.support import NAMES, create_client_context
 from tests.archive.test_loss import (
@@ -68,3 +72,12 @@ def test_an_earlier_snapshot_gets_the_revocations_of_the_newest_intact_one(small
     for path in location.glob("snapshot*/00000003"):
         flip_byte(path, 30)
     assert restore_revoked_names(tmp_path / "damaged") == ["viewer"]
+
+
+async def test_a_backup_refuses_a_configuration_that_lacks_a_shard(tmp_path):
+    async with LogCluster(tmp_path) as cluster:
+        record = NodeRecord(NodeConfig("added", "log", 9, shard=1), 1, 1)
+        await update_node_record(cluster.metadata, "added", lambda _: record)
+        run = BackupRun(create_client_context(cluster), tmp_path, Backup(str(tmp_path / "backup"), None), print)
+        with pytest.raises(InvalidInputError, match="shard=1"):
+            await run._fetch_entry_counts()

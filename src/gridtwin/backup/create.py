@@ -27,7 +27,7 @@ from gridtwin.log.blobs import BlobRef, BlobStore
 from gridtwin.log.client import ShardClient
 from gridtwin.log.entries import Entry
 from gridtwin.log.export import DescribeEntries, EntryRange, GetEntryCounts, ListLostOverrides
-from gridtwin.log.membership import fetch_changed_memberships, fetch_membership
+from gridtwin.log.membership import fetch_changed_memberships, fetch_membership, fetch_node_records
 from gridtwin.log.mounts import require_mounted_location
 from gridtwin.log.object_stores import is_same_location
 from gridtwin.log.retention import RetentionPlanner
@@ -182,6 +182,12 @@ class BackupRun:
 
     async def _fetch_entry_counts(self) -> ShardCounts:
         shards = range(self._context.config.total_shard_count)
+        for record in await fetch_node_records(self._context.metadata):
+            if record.shard not in (None, *shards):
+                raise InvalidInputError(
+                    f"log node {record.node.name} serves shard={record.shard}, which the configuration lacks; "
+                    "expected the cluster's present cluster.toml"
+                )
 
         async def fetch_counts(shard: int) -> dict[int, int]:
             return await self._try_replicas(shard, lambda peer: peer.call(GetEntryCounts(shard), dict[int, int], 5.0))
