@@ -11,7 +11,8 @@ frames.
 condition, a clock that is behind would show old readings as current. The first attempt scanned only up to the head's
 as-of time, and the test showed that it missed readings just after it. Ancestors' commit times are capped so that
 searches by time work, and workers replace their estimators. If the condition fails, `cluster status` says so; gateways
-that shared the wrong clock therefore still stop the estimate.
+that shared the wrong clock therefore still stop the estimate. Their log equals that of a correct cluster whose clocks were
+then all set back, so no rule can tell the two apart. An administrator's command that voids those readings was not built.
 
 **Test.** `tests/cluster/test_clock_correction.py`.
 

@@ -17,5 +17,6 @@ link check, or is quarantined if its results lack frames. A shard that nobody re
 **Cost.** One new message, sent only during faults. Workers of earlier releases do not answer it, and are treated as before.
 
 **Remains.** If the frames time out before the attempt does, the first detection takes over 1 s: two reruns on a loaded machine had gaps of
-1.1 and 1.3 s (`tests/known_bugs/test_shard_links.py`). A probe at the first delayed frame was not built, because it could quarantine busy workers.
+1.1 and 1.3 s (`tests/known_bugs/test_shard_links.py`). A prototype probed at the first `FramesDelayed`, and failed the attempt of a worker that
+was cut off. It passed that test, whose gap is 1.8 s without it. It is not included: it could quarantine busy workers, and still needs a run on a loaded cluster.
 A failed link check excludes only a minority of the workers, so one of two is still tried after each quarantine.
