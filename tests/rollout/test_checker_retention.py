@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from gridtwin.errors import DataDeletedError, NotFoundError
+from gridtwin.model.times import format_time
 from gridtwin.verification import model_changes
 from gridtwin.verification.model_changes import ModelChanger
 
@@ -29,8 +30,8 @@ def create_changer(retention_s):
 @pytest.mark.parametrize(
     ("retention_s", "age_s", "response", "violation_count"),
     [
-        (600, 700, DELETED, 0),
-        (600, 530, DELETED, 1),
+        (600, 601, DELETED, 0),
+        (600, 599, DELETED, 1),
         (None, 700, DELETED, 1),
         (600, 700, NotFoundError("absent"), 1),
         (600, 700, b"changed", 1),
@@ -50,3 +51,12 @@ async def test_the_retained_readings_of_the_probe_are_compared(stored_value, vio
     probe = SimpleNamespace(client=Mock(drain=AsyncMock()), sent={"v": [(NOW_US - 700 * 10**6, 1.0), (NOW_US, 1.0)]})
     await changer._check_probe(Mock(read_readings=AsyncMock(side_effect=[DELETED, stored])), probe)
     assert changer._findings.add_violation.call_count == violation_count
+
+
+async def test_each_answer_is_recorded_with_the_oldest_time_that_it_needs(small_system):
+    changer, client = create_changer(600), AsyncMock()
+    changer._simulation.system, changer._simulation.start_time_us = small_system, NOW_US - 500 * 10**6
+    changer._version_times_us = {6000 - offset: NOW_US - offset * 100_000 for offset in range(6000)}
+    client.get_status.return_value = SimpleNamespace(version=6000, as_of=format_time(NOW_US))
+    await changer._record_answers(client)
+    assert sorted((NOW_US - answer[1]) / 1e6 for answer in changer._answers) == [6.4, 6.4, 60, 60, 306.4, 506.4]

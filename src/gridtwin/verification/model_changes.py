@@ -32,6 +32,7 @@ from gridtwin.verification.model_plan import PROBE_GATEWAY_ID, PROBE_SENSOR_IDS,
 from gridtwin.verification.read_back import READ_BACK_TIMEOUT_S
 from gridtwin.verification.soak import get_retained_start_us
 from gridtwin.verification.summary import Findings
+from gridtwin.versions.parts import KEYFRAME_INTERVAL
 
 PROBE_INTERVAL_S = 0.2
 PROBE_STEP_PU = 2.0**-12
@@ -41,7 +42,7 @@ OFFLINE_CHANGE_INDICES = range(3, 7)
 TIMEOUT_S = 60.0
 CONCURRENT_CHECK_COUNT = 4
 LOOKBACK_US = 60_000_000
-"""A request also needs the entries of this time before the first time that it names."""
+"""A past state or a provenance also needs the readings of this time before it."""
 
 
 @dataclass(frozen=True)
@@ -86,11 +87,12 @@ class ModelChanger:
         self._findings = Findings()
         self._probe: _ProbeGateway | None = None
         self._answers: list[tuple[str, int, Callable[[], Awaitable[Any]], Any]] = []
-        """A description, the first time that a request names, the request, and its answer before a change."""
+        """A description, the oldest time that a request needs, the request, and its answer before a change."""
         self._activations: list[tuple[int, str, SavedChange, int]] = []
         """The first version, the model's hash, the change, and the start time of its command."""
         self._boundaries: list[tuple[int, int, str]] = []
         """The versions between which a subscription saw the model change, and the new model."""
+        self._version_times_us: dict[int, int] = {}
 
     def start(self) -> Future[Findings]:
         executor = ThreadPoolExecutor(1)
@@ -123,7 +125,7 @@ class ModelChanger:
             async for update in updates:
                 if previous is not None and update.model_hash != previous.model_hash:
                     self._boundaries.append((previous.version, update.version, update.model_hash))
-                previous = update
+                previous, self._version_times_us[update.version] = update, update.as_of_us
 
     async def _apply_changes(self, client: OperatorClient) -> None:
         simulation, spec, probe, reporter = self._simulation, self._simulation.scenario.model_changes, None, None
@@ -168,36 +170,41 @@ class ModelChanger:
         try:
             status = await client.get_status([0])
             version, as_of_us = status.version, parse_time(status.as_of)
-            trend_start_us = max(self._simulation.start_time_us, get_retained_start_us(self._simulation, as_of_us))
-            requests: dict[str, Callable[[], Awaitable[Any]]] = {
-                "the export": partial(client.export_state, "csv", [0], version=version),
-                "the rejections": partial(client.list_rejections, [0], version=version),
-                "the past state": partial(client.export_past_state, as_of_us - 1, version, [0]),
-                "the provenance": partial(client.get_provenance, bus_id=bus_id, version=version),
-                "the trend": partial(
-                    client.get_series,
-                    "voltage_pu",
-                    trend_start_us,
-                    as_of_us,
-                    bus_id=bus_id,
-                    known_at=version,
-                    revised=False,
-                ),
-            }
-            for name, request in requests.items():
-                start_us = trend_start_us if name == "the trend" else as_of_us
-                self._answers.append((f"{name} of {version=}", start_us, request, await request()))
+            keyframe_us = self._find_keyframe_time_us(as_of_us)
+            scan_us = min(keyframe_us, as_of_us - LOOKBACK_US)
+            requests: list[tuple[str, int, Callable[[], Awaitable[Any]]]] = [
+                ("the export", keyframe_us, partial(client.export_state, "csv", [0], version=version)),
+                ("the rejections", keyframe_us, partial(client.list_rejections, [0], version=version)),
+                ("the past state", scan_us, partial(client.export_past_state, as_of_us - 1, version, [0])),
+                ("the provenance", scan_us, partial(client.get_provenance, bus_id=bus_id, version=version)),
+            ]
+            get_trend = partial(client.get_series, "voltage_pu", bus_id=bus_id, known_at=version, revised=False)
+            first_us, retained_us = self._simulation.start_time_us, get_retained_start_us(self._simulation, as_of_us)
+            requests += (
+                ("the trend", self._find_keyframe_time_us(start_us), partial(get_trend, start_us, as_of_us))
+                for start_us in {first_us, max(first_us, retained_us)}
+            )
+            for name, start_us, request in requests:
+                with self._suppress_expiry(start_us):
+                    self._answers.append((f"{name} of {version=}", start_us, request, await request()))
         except GridtwinError as error:
             self._findings.add_note(f"a request before a model change failed: {error}")
 
+    def _find_keyframe_time_us(self, as_of_us: int) -> int:
+        """Return the earliest time that a keyframe of the version at `as_of_us` can have."""
+        times_us = self._version_times_us
+        version = max((number for number, time_us in times_us.items() if time_us <= as_of_us), default=0)
+        earlier_us = (time_us for number, time_us in times_us.items() if number <= version - KEYFRAME_INTERVAL)
+        return max(earlier_us, default=as_of_us - LOOKBACK_US)
+
     @contextlib.contextmanager
     def _suppress_expiry(self, start_us: int) -> Iterator[None]:
-        """Suppress DataDeletedError only if a request from `start_us` on needs entries older than `retention_s`."""
+        """Suppress DataDeletedError only if the entries of `start_us` are older than `retention_s`."""
         try:
             yield
         except DataDeletedError:
             retention_s = self._simulation.scenario.cluster.retention_s
-            if retention_s is None or get_system_time_us() - start_us + LOOKBACK_US < retention_s * 1e6:
+            if retention_s is None or get_system_time_us() - start_us < retention_s * 1e6:
                 raise
 
     async def _check_answers(self) -> None:
