@@ -15,5 +15,7 @@ been run as tests. That of S33 restarts all workers together, as an upgrade does
 **Memory on a small grid.** A 50-minute run on 600 buses had 20,000 readings a second, retention of 10 minutes, 30 node faults, ten model changes and
 about 9,000 abandoned requests. Of another person's 1,105 reads, only one, to a node that was down, failed. The servers' memory by sixth was 5.53, 5.89, 5.99,
 5.98, 6.00 and 5.85 GiB. A history node grew by 60 MiB for 18 minutes, and then by 8 MiB. The busy what-if node grew by 0.6 MiB a minute to the end; its cache of
-versions is the suspected cause, unconfirmed. The checker reported one violation, of P13, because it asked for a version that retention had deleted.
+versions is the suspected cause (Z39). At 7 requests a second, such a node grew by 55 MiB in 14 minutes, more slowly towards the end.
+With its caches cut from 32 MiB and 4,096 jobs to 1 MiB and 128, it grew by 4 MiB over 975 jobs with model changes. A small leak is not excluded.
+The checker reported one violation, of P13, because it asked for a version that retention had deleted.
 It still makes every request, and now accepts status 410 only for data that may have expired (`tests/rollout/test_checker_retention.py`).

@@ -86,7 +86,7 @@ export class Store {
   readonly alarms: AlarmFeed;
   readonly models: ModelCache;
   private loadCount = 0;
-  private linkedView?: { loadCount: number; resolve: (model: GridModel) => Partial<Store> };
+  private linkedView?: { loadCount: number; liveModelHash?: string; resolve: (model: GridModel) => Partial<Store> };
   private isDecodeScheduled = false;
   private decodedAtMs = 0;
   /** The arguments of the last decoding. */
@@ -219,7 +219,13 @@ export class Store {
 
   /** Applies `resolve` now, and again if the source that was requested last turns out to have another model. */
   showLinkedElements(resolve: (model: GridModel) => Partial<Store>): void {
-    this.linkedView = { loadCount: this.loadCount, resolve: (model) => ({ error: undefined, ...resolve(model) }) };
+    const hash = this.live?.encoded.header.model_hash;
+    const liveModelHash = this.loading || hash === this.model.document.model_hash ? undefined : hash;
+    this.linkedView = {
+      loadCount: this.loadCount,
+      liveModelHash,
+      resolve: (model) => ({ error: undefined, ...resolve(model) }),
+    };
     this.update(resolve(this.model));
   }
 
@@ -300,9 +306,10 @@ export class Store {
       );
       return element ? [{ ...action, id: Number(model.getId(element)) }] : [];
     });
-    const isLinkedModel =
-      this.linkedView?.loadCount === this.loadCount &&
-      this.fixedSource?.encoded.header.model_hash === model.document.model_hash;
+    const view = this.linkedView?.loadCount === this.loadCount ? this.linkedView : undefined;
+    const linkedHash = this.fixedSource?.encoded.header.model_hash ?? view?.liveModelHash;
+    const isLinkedModel = linkedHash === model.document.model_hash;
+    if (isLinkedModel) this.linkedView = undefined;
     this.overlays = undefined;
     this.update({
       model,
@@ -311,7 +318,7 @@ export class Store {
       diagramSubstation: translate(this.model.findElement("substation", this.diagramSubstation ?? ""))?.index,
       focus: undefined,
       highlight: undefined,
-      ...(isLinkedModel ? this.linkedView?.resolve(model) : {}),
+      ...(isLinkedModel ? view?.resolve(model) : {}),
     });
   }
 }

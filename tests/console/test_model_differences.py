@@ -75,3 +75,6 @@ def test_a_draft_and_a_link_keep_their_elements_after_a_renumbering(live_page, s
     apply_model(live_page, supervisor, EditedModel(grid, system.sensors), tmp_path)
     expect(get_section(live_page, "New what-if")).to_contain_text(f"Lose generator {old_id + 1}")
     assert read_diagram_title() == expected
+    live_page.goto(f"{link.partition('#')[0]}#diagram=0")  # The same substation in the live model.
+    expect(get_status(live_page)).to_contain_text("LIVE")
+    assert get_section(live_page, "One-line diagram").get_by_role("heading").all_inner_texts() == expected

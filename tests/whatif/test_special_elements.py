@@ -96,3 +96,73 @@ def test_a_capability_curve_limits_reactive_power(tmp_path):
     create_q_capability_characteristics_object(model)
     system, _ = estimate_network(tmp_path, model)
     assert system.grid.generators.max_q_mvar.min() == pytest.approx(25)
+
+
+def test_a_radial_coupler_does_not_change_the_split_of_a_loop(tmp_path):
+    truth = create_network(6, (0, 1), (1, 2), (1, 2), (2, 3), (1, 4), (4, 5))
+    truth.line.loc[[1, 2, 4], ["r_ohm_per_km", "x_ohm_per_km"]] = [[0, 0.001], [0, 0.004], [0, 0.001]]
+    pandapower.create_ext_grid(truth, 0)
+    pandapower.create_loads(truth, [3, 5], 200, 10)
+    model = copy.deepcopy(truth)
+    model.line.loc[[1, 2, 4], "x_ohm_per_km"] = 0.0
+    system, state = estimate_network(tmp_path, model, solve_network(truth))
+    flow_mw = get_final_flow(system, state, run_actions(system, state, [("lose_branch", 5)]), 1)
+    assert flow_mw == pytest.approx(solve_network(truth, [5]).res_line.p_from_mw[1], abs=5)
+
+
+def test_a_running_unit_at_the_reference_bus_supplies_its_island(tmp_path):
+    truth = create_network(3, (0, 2), (1, 2))
+    pandapower.create_gen(truth, 0, 150, max_p_mw=300)
+    pandapower.create_gen(truth, 1, 10, max_p_mw=200, slack=True)
+    pandapower.create_load(truth, 2, 160, 20)
+    model = copy.deepcopy(truth)
+    model.gen.loc[0, "in_service"] = False
+    system, state = estimate_network(tmp_path, model, solve_network(truth))
+    system.grid.buses.is_slack[:] = system.grid.buses.id == 0  # As BUS_TYPE=3 in a MATPOWER case.
+    assert run_actions(system, state, [("lose_generator", 2)]).lost_mw < 20
+
+
+def test_a_bus_that_draws_nothing_loses_nothing_or_lists_the_assumption(tmp_path):
+    truth = create_network(3, (0, 1), (0, 2))
+    pandapower.create_ext_grid(truth, 0)
+    pandapower.create_load(truth, 2, 20, 5)
+    model = copy.deepcopy(truth)
+    pandapower.create_load(model, 1, 60, 5)
+    pandapower.create_storage(model, 1, -50, 100)
+    result = run_actions(*estimate_network(tmp_path, model, solve_network(truth)), [("lose_branch", 0)])
+    assert result.lost_mw < 5 or any("storage" in text for text in [*result.assumptions, *result.warnings])
+
+
+@pytest.mark.parametrize("rating", [{"sn_mva": 70}, {"min_p_mw": -60, "max_p_mw": 60}])
+def test_a_rated_pump_counts_as_lost(tmp_path, rating):
+    model = create_network(2, (0, 1))
+    pandapower.create_ext_grid(model, 0)
+    pandapower.create_gen(model, 1, -60, **rating)
+    result = run_actions(*estimate_network(tmp_path, model), [("lose_substation", 1)])
+    assert result.lost_mw == pytest.approx(60, abs=1)
+
+
+def test_a_transformer_without_a_magnetizing_branch_needs_no_leakage_ratio(tmp_path):
+    model = create_network(3, (0, 1))
+    pandapower.create_ext_grid(model, 0)
+    pandapower.create_load(model, 2, 10, 1)
+    arguments = (model, 1, 2, 100, 110, 110, 0.3, 10)
+    pandapower.create_transformer_from_parameters(*arguments, 30, 0.06, leakage_reactance_ratio_hv=0.3)
+    pandapower.create_transformer_from_parameters(*arguments, 0, 0)
+    assert len(estimate_network(tmp_path, model)[0].grid.branches) == 3
+
+
+def test_a_loss_of_generation_does_not_lower_a_static_generator(tmp_path):
+    net = create_network(6, (0, 1), (0, 2), (2, 3), (0, 4), (0, 5), (5, 4))
+    net.line["x_ohm_per_km"] = [4.0, 20.0, 10.0, 20.0, 4.0, 20.0]
+    net.line.loc[5, ["g_us_per_km", "c_nf_per_km"]] = 200.0, 500.0
+    pandapower.create_switch(net, 5, 5, "l", closed=False)
+    pandapower.create_gen(net, 0, 40, 1.02, slack=True, min_p_mw=0, max_p_mw=250)
+    for bus in (3, 4):
+        pandapower.create_gen(net, bus, 20, 1.02, min_p_mw=0, max_p_mw=20)
+    pandapower.create_sgen(net, 2, 50)
+    pandapower.create_loads(net, [1, 5], [20, 30], [5, 7.5])
+    net.load[[name for name in net.load if name.startswith("const_z")]] = 0.01
+    system, state = estimate_network(tmp_path, net)
+    result = run_actions(system, state, [("lose_branch", 2)])
+    assert get_final_flow(system, state, result, 1) == pytest.approx(-49.8, abs=1)

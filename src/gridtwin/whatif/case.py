@@ -81,7 +81,7 @@ class Case:
         """Return what each pump or dispatchable load draws, in MW. External grids and DC lines are not loads."""
         generators = self.generators
         is_unit = generators.is_in_service & ~(generators.dc_line_number > 0) & np.isnan(self.held_angle_rad)
-        return np.asarray(np.maximum(-generators.p_mw, 0) * (is_unit & (generators.max_p_mw <= 0)))
+        return np.asarray(np.maximum(-generators.p_mw, 0) * is_unit)
 
     def copy(self) -> "Case":
         shared = {id(self.grid): self.grid, id(self.network): self.network.copy(), id(self.offset_mva): self.offset_mva}
@@ -126,13 +126,15 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
     is_dead = _find_dead_buses(state)
     is_closed, is_assumed, is_reported, is_isolating = _choose_positions(system, state, is_dead)
 
-    is_started, generators = _find_started_generators(grid, state), grid.generators
+    may_conduct = (is_closed | (is_assumed & ~is_isolating)).all(axis=0)
+    _, island = find_components(bus_count, *get_end_buses(grid)[may_conduct].T)
+    generators = grid.generators
+    is_external_bus, is_station_bus = _classify_slack_buses(system.grid, generators, island)
+    is_started = _find_started_generators(grid, state, is_station_bus)
     # Any of a bus's started units may be the one that runs, so none has a minimum output.
     min_p_mw = np.where(is_started, np.minimum(generators.min_p_mw, 0), generators.min_p_mw)
     generators = replace(generators, min_p_mw=min_p_mw, is_in_service=generators.is_in_service | is_started)
-    may_conduct = (is_closed | (is_assumed & ~is_isolating)).all(axis=0)
-    _, island = find_components(bus_count, *get_end_buses(grid)[may_conduct].T)
-    generators = _add_external_grids(system.grid, generators, island)
+    generators = _add_external_grids(system.grid, generators, is_external_bus)
     is_idle = _find_idle_generators(replace(grid, generators=generators), state, island)[: len(grid.generators)]
     bus = generators.bus_index
     is_running = generators.is_in_service & ~is_dead[bus]
@@ -298,7 +300,7 @@ def _find_known_statuses(generators: Generators, state: State) -> BoolArray:
     return np.isin(np.arange(len(generators)), state.settings["element_index"][is_known])
 
 
-def _find_started_generators(grid: Grid, state: State) -> BoolArray:
+def _find_started_generators(grid: Grid, state: State, is_station_bus: BoolArray) -> BoolArray:
     """Return the units out of service, without a known status, whose bus exports more than its other units can."""
     generators, bus, cells = grid.generators, grid.generators.bus_index, state.buses[:, 2]
     capacity_mw = np.fmax.reduce([generators.p_mw, generators.max_p_mw, generators.rating_mw, np.zeros(len(bus))])
@@ -306,9 +308,10 @@ def _find_started_generators(grid: Grid, state: State) -> BoolArray:
     limit_mw = np.bincount(bus, capacity_mw * generators.is_in_service, len(cells)) + OUTPUT_SIGMAS * cells["sigma"]
     is_exporting = cells["value"] > limit_mw + POWER_RESOLUTION_PU * grid.base_mva
     # A load may be storage, which can export too. Without a schedule, only these two fields show it.
-    is_exporting &= ~np.isin(grid.buses.id, grid.dependent_loads.bus_id)
-    is_exporting &= (grid.buses.load_p_mw == 0) & ~grid.buses.is_slack
-    is_exporting &= grid.buses.is_zero_injection | (np.bincount(bus, generators.is_in_service, len(cells)) > 0)
+    has_no_load = ~np.isin(grid.buses.id, grid.dependent_loads.bus_id)
+    has_no_load &= (grid.buses.load_p_mw == 0) & ~grid.buses.is_slack
+    has_no_load &= grid.buses.is_zero_injection | (np.bincount(bus, generators.is_in_service, len(cells)) > 0)
+    is_exporting &= has_no_load | (is_station_bus & (grid.buses.load_p_mw >= 0))
     is_candidate = ~generators.is_in_service & ~(generators.dc_line_number > 0)
     return np.asarray(is_candidate & is_exporting[bus] & ~_find_known_statuses(generators, state))
 
@@ -367,16 +370,22 @@ def _mark_standby_grids(model: Grid, grid: Grid) -> Grid:
     return replace(grid, buses=replace(grid.buses, is_slack=is_slack))
 
 
-def _add_external_grids(grid: Grid, generators: Generators, bus_island: IndexArray) -> Generators:
-    """Append to `generators` an unlimited one at each slack bus that has no regulating one in the model `grid`.
+def _classify_slack_buses(model: Grid, generators: Generators, bus_island: IndexArray) -> tuple[BoolArray, BoolArray]:
+    """Divide the slack buses without a regulating unit in service in `model` into external grids and power stations.
 
-    If the bus has one that is out of service, it is a power station, unless its island has no other source.
+    A power station has such a unit out of service, and another source in its island.
     """
     is_regulating, island = ~np.isnan(generators.voltage_setpoint_pu), bus_island[generators.bus_index]
     is_source = is_regulating & generators.is_in_service & ~(generators.dc_line_number > 0)
     has_source = np.isin(island, island[is_source & (np.maximum(generators.max_p_mw, generators.p_mw) > 0)])
-    is_external = grid.buses.is_slack.copy()
-    is_external[generators.bus_index[is_regulating & (grid.generators.is_in_service | has_source)]] = False
+    is_unsupplied, is_station = model.buses.is_slack.copy(), np.zeros(len(model.buses), np.bool_)
+    is_unsupplied[generators.bus_index[is_regulating & model.generators.is_in_service]] = False
+    is_station[generators.bus_index[is_regulating & has_source]] = True
+    return is_unsupplied & ~is_station, is_unsupplied & is_station
+
+
+def _add_external_grids(grid: Grid, generators: Generators, is_external: BoolArray) -> Generators:
+    """Append to `generators` an unlimited one at each bus that `is_external`."""
     bus = np.flatnonzero(is_external).astype(np.int32)
     zero, limit = np.zeros(len(bus)), np.full(len(bus), UNLIMITED_MW)
     setpoint = np.where(grid.buses.voltage_pu[bus] > 0, grid.buses.voltage_pu[bus], 1.0)

@@ -368,6 +368,13 @@ def _rebalance_islands(case: Case, previous: Solution, relief: Relief) -> None:
         change_mva = case.response.compute_changes(generators, output_mva, previous.magnitude_pu)
     _add_demand(island, _compute_withdrawals(case) + change_mva, shunt_mw, previous.magnitude_pu, demand_mw)
     _add_losses(island, network.ends[0], network.is_conducting, previous.flow_mva, demand_mw)
+    if network.mode == "ac":  # In DC mode, the withdrawals have the losses of branches that are open at one end.
+        rows = np.flatnonzero(case.is_closed[0] != case.is_closed[1])
+        closed_bus = np.where(case.is_closed[0, rows], *network.ends[:, rows])
+        # A branch that has only just opened still has its earlier flow.
+        loss_mw = np.nan_to_num(previous.flow_mva[:, rows].real.sum(axis=0))
+        was_open = (np.abs(previous.flow_mva[:, rows]) < TOLERANCE_PU * case.grid.base_mva).any(axis=0)
+        demand_mw += np.bincount(island[closed_bus], loss_mw * was_open, island_count)
     is_running = generators.is_in_service & has_source.take(generator_island)
     lowest_mw = np.bincount(generator_island, generators.min_p_mw * is_running, island_count)
     # Units go below their minimum output, down to 0, only in an island that has no other way to balance.

@@ -274,6 +274,12 @@ def _describe_outcome(
     result.base_mismatch_mw = round(float(np.abs(base.offset_mva.real).max(initial=0)), 3)
     if result.mode == "dc":
         result.warnings.append("DC approximation: voltages and changes in reactive power are not simulated.")
+    netted_mw = base.case.netted_load_mw[base.solution.is_energized & ~solution.is_energized].sum()
+    if netted_mw > 0:
+        result.warnings.append(
+            f"{netted_mw:.1f} MW of the loss is assumed from the model's schedules: storage or a negative load "
+            "at the same bus supplies it, and only the sum is known."
+        )
     wide_area_mw = WIDE_AREA_FRACTION * np.maximum(base.case.load_mva.real[base.solution.is_energized], 0).sum()
     steps = zip(outcome.steps, outcome.has_collapsed, strict=True)
     if any(has_collapsed and step.lost_mw > wide_area_mw for step, has_collapsed in steps):

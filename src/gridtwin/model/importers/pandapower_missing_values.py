@@ -7,7 +7,7 @@ from gridtwin.model.importers.records import Records
 
 _EQUATION_FIELDS = {
     "line": ("g_us_per_km", "parallel"),
-    "trafo": ("shift_degree", "parallel", "leakage_resistance_ratio_hv", "leakage_reactance_ratio_hv"),
+    "trafo": ("shift_degree", "parallel"),
     "trafo3w": ("shift_mv_degree", "shift_lv_degree"),
     "impedance": ("gf_pu", "bf_pu", "gt_pu", "bt_pu"),
 }
@@ -32,6 +32,10 @@ def refuse_missing_parameters(network: Network) -> None:
         _require_cells(rows, ("in_service", *_EQUATION_FIELDS.get(rows.name, ())))
     for name, fields in _IN_SERVICE_EQUATION_FIELDS.items():
         _require_cells(network[name].select(network.locate_buses(name)[1]), fields)
+    if network.options.trafo_model == "t":  # The ratios locate the magnetizing branch.
+        rows = network["trafo"]
+        rows = rows.select((rows.get_numbers("i0_percent") != 0) | (rows.get_numbers("pfe_kw") != 0))
+        _require_cells(rows, ("leakage_resistance_ratio_hv", "leakage_reactance_ratio_hv"))
     shunts = network["shunt"]
     _require_cells(shunts.select(~shunts.get_flags("step_dependency_table", False)), ("p_mw", "q_mvar"))
 
