@@ -14,6 +14,15 @@ found nothing wrong. Reused variances then gave all three rows a negative redund
 
 **Cost.** In that instance, 4 more voltages and 9 more flows are unknown for those 2.2 s.
 
-**Seed 300050 (open).** A load's excursion ends before the estimator starts, and one gateway's scans lie partly inside it. The alignment
-moves the old reading of the next bus's load instead, and the search then blames the one newer flow that contradicts this, without a
-rival. No fix was tried.
+**Seed 300050.** A load's excursion began and ended between two scans of one flow, which therefore had no step. That alone excluded the true
+location of the second change, so the alignment moved the next bus's load: -460 ± 13 MW for -296, for 3.4 s.
+
+Two attempts in `alignment/events.py` shortened that to 0.4 and 0.5 s. Each was undone, because it took one instance of
+`test_the_first_instance_of_each_fault_passes` under a coverage of 0.95.
+
+| Four sigmas cover each location that is | Regression |
+|---|---|
+| Within the margin plus 16, the largest misfit of one absent step | Seed 5 (frozen gateway): 0.938 for 0.970, and 24 good sensors rejected |
+| Within the margin without its own worst absent step | Seed 6 (frozen with noise): 0.943, together with the attempt of [E6](bug-E6-unreported-events-under-slow-scans.md) |
+
+With five sigmas, the first left the false value for 1.6 s.

@@ -21,10 +21,21 @@ the plans with one voltage), only that of case300 changed.
 Failed attempts: holding the magnitudes for the first round, or clipping them for four, still reached that solution. Holding them for two
 avoided it in 24 cases, but detects nothing. Raising only the magnitudes, and not the angles, returned to it.
 
+**A false first version.** A live start ends after five rounds. Only the buses near a large linearization error were withheld, but without flow
+readings an error at the boundary moves the whole area. Such an area is now unknown until its steps are small (`Area.create_state`). With one voltage
+and 8 areas, the first version is then nearly empty, where it had 22 to 59% of the values. Withholding at any error over the tolerance of 0.2 sigma was
+tried first: with a voltage at every bus, it cut correct first versions from 97% of the values to between 11 and 49%.
+
+**A sigma of almost 0.** An undetermined row has a variance of 0 and a large `excess`. When its reading returned, that excess was to trigger new
+variances, but screening had overwritten it. The reading was published with the old variance, 68 sigma from truth. This could happen under any
+sensor plan. `solver/variances.py` now keeps the excess of those rows.
+
 **Left.**
 
 - In that plan, about a third of the estimates of case300, two of those six among them, and most live runs withhold 74% of the values:
-  nearly all branches get relaxed. About a third of the live runs have one version with an error over 6 sigma, as before.
+  nearly all branches get relaxed.
+- In 2 of 60 live runs of 24 versions, one version has an error over 6 sigma: 6.1 in a converged area beside an unconverged one, and 8.1 after
+  a relaxation. Before the last two fixes, 17 runs had one, of up to 47 sigma.
 - The same plan withholds over 90% of the determined values of case145, and an inconsistent area still withdraws whole. Not attempted.
 - The survey of sensor loss was not repeated.
 

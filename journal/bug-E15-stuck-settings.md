@@ -14,9 +14,9 @@ lower behind it, give the same powers within their noise.
 | Seed | Shows | Diagnosis |
 |---|---|---|
 | 201052 | -70 ± 2 MW for -56, 1.0 s | A load changed between scans that are 8.4 s apart (E6). |
-| 201095 | -78 ± 2 MW for -93, 1.7 s | An unmetered injection after a generator's trip. Half of its information is one reading without a residual, so no search starts. |
-| 201142 | 6 good sensors rejected, limit 2 | Not diagnosed. |
+| 201095 | -78 ± 2 MW for -93, 1.7 s | An unmetered injection after a generator's trip. Half of its information is one reading without a residual, so no search starts. It passes after other fixes. |
+| 201142 | 6 good sensors rejected, limit 2 | A load changed, and a new scan was blamed against an older one. Fixed with [H9](bug-H9-past-state-rejects-correct-statuses.md). |
 
-**Tests.** `tests/estimation/test_unusable_settings.py`; open: `tests/known_bugs/test_field_faults.py`.
+**Tests.** `tests/estimation/test_unusable_settings.py` and `test_staggered_scans.py`.
 
 **Cost.** One solve of its area for each monitored tap in each second. A live flag can be 1 s old.

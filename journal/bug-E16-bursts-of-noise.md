@@ -1,4 +1,4 @@
-# E16: bursts of noise (open)
+# E16: bursts of noise (partly fixed)
 
 **Found by** the generated instances. In 200894 a burst in one voltage passed as a tap: 1.043 ± 0.006 pu for 1.002, for 1.8 s.
 
@@ -10,4 +10,8 @@ change explains the step, and the reading has almost no other check. It showed a
 widens its sigma any more. That depends on the searches' course: the case began to fail with
 `explanations/alternatives.py`, and passes again after unrelated changes. No fix was attempted, so it can recur.
 
-**Test.** `tests/known_bugs/test_field_faults.py` shows the lost coverage.
+**The voltage.** 200894 still had a false value for 0.9 s, and for 1.4 s under a trial change of the alignment. The burst filter had recognized the
+noise, so the reading had no step, and no protection level covered its error. A tap absorbed its residual. The sigmas now cover three times the
+strongest noise of such a voltage at an estimated tap (`explanations/protection.py`). The seed has no false value, at the same coverage.
+
+**Tests.** `tests/estimation/test_staggered_scans.py`. `tests/known_bugs/test_field_faults.py` shows the lost coverage.

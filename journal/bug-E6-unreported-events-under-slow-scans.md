@@ -13,6 +13,30 @@ Partly fixed. **Found by** the generated instances.
 
 **Cost.** A wider sigma for a discounted reactive injection at a bus with a shunt, near a disturbance.
 
-**Still open.** In 200916, 201052, 201563 and 350112 a load has stepped over 5 s ago, and its meter has not been scanned since. Newer readings
-show that by under 4 sigma in 200916, and none nearby is newer in 201563. No pair of true states was constructed, so they do not count
-as undecidable. In 200153 a generator trip fits as a step of the next bus's load for 1.1 s. A joint fit of events is still untried.
+## Two changes in one scan interval
+
+**Cause.** Only locations that move the largest step were candidates. In 350112 that step had another cause, and a wrong location explained
+all steps together: -128 ± 2 MW for -157, for 1.6 s.
+
+**Attempt.** An event that explains at most eight other steps is fitted again without its largest, and five sigmas cover that fit (`alignment/events.py`).
+350112 has no false value, and 201052 one of 0.6 s. It was undone with [that of E1](bug-E1-value-far-from-critical-reading.md), and was not measured alone.
+
+**Measurement.** 180 instances: 26 that had failed at some time, 84 with one fault and slow scans from seed 440000, and 70 unrestricted from 441000.
+
+| | Lasting false value, or false past state | False values | Coverage | Good sensors rejected | CPU-seconds |
+|---|---|---|---|---|---|
+| Before | 8 | 989 | 0.9836 | 240 | 1,449 |
+| With the fixes of E9, E10, E12, E15, E16, E21 and H9 | 7 | 958 | 0.9835 | 220 | 1,460 |
+| With this attempt and the first of E1 too | 4 | 839 | 0.9840 | 221 | 1,472 |
+
+In the last row, the four mended instances were used in development. Of the 154 new ones the same two fail, and 441025 (a stuck capacitor in bursts of noise)
+has its false value for 1.8 s instead of 1.3 s. The coverage of single instances moves by -0.045 to +0.101, so its mean differs by chance.
+
+## Still open
+
+In 200916 and 201563 a load has stepped over 5 s ago, and its meter has not been scanned since. Newer readings show that by under 4 sigma in
+200916, and none nearby is newer in 201563.
+
+No fix exists for the general case. Let every sensor that a load moves be scanned at 0 s and 10 s. In one state the load is constant; in the other it is
+20 MW higher from 1 s to 9 s. All readings are equal, for ever, but the true values of the 5 s before 8 s differ by 20 MW. That holds for past states too.
+Only withholding or widening every reading over 5 s old would be right in both.

@@ -16,6 +16,10 @@ neither case.
 listed as rejected. Covering a hidden fault at every unchecked branch and zero injection was not tried; [the protection
 levels](protection-levels.md) have the cost of a wider reach.
 
+**Undecidable.** Three buses form a chain of lines of 0.005 + 0.03j per unit, with V, P and Q (sigma 0.6) measured at its head. The model has no load
+at the middle bus. With 60 MW and 15 Mvar at the end, the sensors read 60.37 MW and 17.23 Mvar. With 20 MW and 5 Mvar in the middle, and 40 MW and
+10.6 Mvar at the end, they read 60.27 and 17.21. The second line carries 60 or 40 MW. Only an estimator that trusts no zero injection is right in both.
+
 **Tests.** `tests/estimation/test_unchecked_errors.py`; open: `tests/known_bugs/test_strict_checks.py`.
 
 **Cost.** Wider sigmas of unchecked flows near a rejected angle. [E7](bug-E7-wrong-connections.md) has the coverage.

@@ -32,6 +32,18 @@ The case failed again, live too. In process, 1 of 300 random scan phases showed 
   between them refuted the closing. A first estimate no longer relies on the starting state's energization if that state lacks an opening in the
   same area. Test: `tests/history/test_random_histories.py`.
 
-**Open.** Four of the 20 scan phases in `tests/known_bugs/test_estimator_doubts.py` reject a correct sensor, each for under 1 s and without a
-false value. In three, a flow that has just been scanned is blamed against older readings. Not listing it would delay the
-listing of a real fault by as much, and was not tried.
+## Correct analog sensors
+
+**Cause.** A flow that had just been scanned was blamed against older scans. Until one of those is repeated, a fault and a change of the grid give the same readings.
+
+**Fix.** One more solve lets the scans from before the reading's change move by as much as the reading has. If it then fits, it stays
+discarded but is not listed (`explanations/newer_readings.py`). Of 60 scan phases, 2 list a correct sensor, where 15 did.
+Their versions have 63 false values in all, for 56; other changes of the estimator lay between the two runs.
+
+**Open.** Those two blame a whole gateway (`tests/known_bugs/test_estimator_doubts.py`). The first attempt of
+[E1](bug-E1-value-far-from-critical-reading.md) mended both, and was undone.
+
+**Test.** `tests/estimation/test_staggered_scans.py`.
+
+**Cost.** With 10 s scans, a bias of 30 sigma is listed after 2.0 s on average instead of 0.6 s, and after at most 4.9 s instead of 4.2 s (16 scan phases).
+In two of them it left the list again for a time. A search does up to four more solves.

@@ -47,3 +47,21 @@ def test_live_versions_leave_the_low_voltage_solution():
         case.time_us[:] = case.as_of_us = case.as_of_us + 100_000
         state = case.estimate(estimator, is_live=True)
     assert get_errors(case, state).max() < 6
+
+
+def compute_largest_live_error(case, version_count):
+    estimator, errors = Estimator(case.system), []
+    for _ in range(version_count):
+        case.time_us[:] = case.as_of_us = case.as_of_us + 100_000
+        errors.append(get_errors(case, case.estimate(estimator, is_live=True)).max(initial=0.0))
+    return max(errors)
+
+
+@pytest.mark.parametrize("seed", [0, 3, 8])
+def test_an_area_without_flow_readings_publishes_no_unconverged_first_version(seed):
+    assert compute_largest_live_error(create_plan_case("case300", "source", 8, seed), 2) < 6
+
+
+@pytest.mark.parametrize(("area_count", "seed"), [(1, 0), (3, 4)])
+def test_a_reading_that_returns_to_an_undetermined_row_gets_a_new_variance(area_count, seed):
+    assert compute_largest_live_error(create_plan_case("case300", "source", area_count, seed), 13) < 6

@@ -67,6 +67,7 @@ async def test_the_false_openings_of_a_restarted_gateway_discredit_no_neighbour(
     [
         pytest.param(201188, id="a step arrives before the gateway is late"),
         pytest.param(201865, id="a conclusion exists"),
+        pytest.param(201209, id="the gateway has reported an earlier event"),
     ],
 )
 async def test_a_step_that_a_late_gateway_has_not_reported_discounts_its_readings(seed):

@@ -6,12 +6,12 @@ expectation is strict.
 
 import pytest
 
-from benchmarks.outside.cases import create_field, judge_states, replay_field
 from benchmarks.replay.instances import replay_instance
 from benchmarks.replay.pipeline import START_US, PipelineOptions
 from gridtwin.simulator.instances import NETWORKS, InstanceSpace, create_instance
 from tests.estimation.sensor_plans import create_plan_case
 from tests.estimation.support import get_coverage
+from tests.estimation.test_sigma_coverage import measure_three_sigma_fraction, replay_outside_fault
 
 
 def mark_open_bug(reason):
@@ -27,11 +27,6 @@ async def replay_seed(seed, **choices):
     return (await replay_instance(instance, PipelineOptions(100.0, keeps_entries=True)))[0]
 
 
-async def replay_outside_fault(fault, seed):
-    field = create_field(fault, seed)
-    return judge_states(fault, seed, field, *await replay_field(field))[0]
-
-
 @pytest.mark.parametrize(
     ("seed", "failure"),
     [
@@ -39,9 +34,7 @@ async def replay_outside_fault(fault, seed):
         create_case("E2: a gateway that freezes with its noise hides a trip", 201254, "wrong_breaker"),
         create_case("E3: one of two unmeasured parallel lines trips with stuck statuses", 330072, "wrong_breaker"),
         create_case("E6: a load's change is missed until its slow scan", 200916, "false_value"),
-        create_case("E10: a generator's trip beside silent gateways falsifies an injection", 201209, "false_value"),
         create_case("E11: values that the readings determine are withheld", 200023, "coverage"),
-        create_case("E15: good sensors are rejected after a tap has moved unreported", 201142, "rejections"),
     ],
 )
 async def test_a_random_instance_keeps_the_promises(seed, failure):
@@ -74,14 +67,6 @@ async def test_bursts_of_noise_keep_the_coverage():
     assert "coverage" not in result.list_failures()
 
 
-@pytest.mark.parametrize(
-    "fault",
-    [
-        create_case("E9: sigmas do not cover errors of 10% in all lines", "lines_10_percent"),
-        create_case("E21: sigmas do not cover an oscillating load", "oscillating_load"),
-    ],
-)
-async def test_99_percent_of_the_values_are_within_three_sigmas(fault):
-    sums = [(await replay_outside_fault(fault, seed)).sums for seed in (100, 101)]
-    three_sigma_count = sum(item["three_sigma_count"] for item in sums)
-    assert three_sigma_count >= 0.99 * sum(item["published_value_count"] for item in sums)
+@mark_open_bug("E21: the sigmas of a small grid's angles do not cover an oscillating load")
+async def test_99_percent_of_the_values_are_within_three_sigmas():
+    assert await measure_three_sigma_fraction("oscillating_load", [103]) >= 0.99

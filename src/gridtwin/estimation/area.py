@@ -147,6 +147,8 @@ class Area:
         self._has_frame = self._has_failed = self._is_estimated = self._has_pocket = self._is_top_row_global = False
         self._is_unsettled = self._has_suspicious_rows = self._needs_retest = self._is_weakness_untested = False
         self._was_unsettled = self._is_relaxation_pending = self._is_next_attempt_near = False
+        self._is_boundary_unsettled = False
+        """Whether the latest step was distorting, or was inexact after a distorting one in any area."""
         self._conflicts = ConflictTimer(len(self.tables.rows))
         self._loaded_at_us = self._elapsed_us = 0
         self._bursts = BurstFilter(self.tables, self._quantity_map, self._gateway_count)
@@ -609,6 +611,7 @@ class Area:
             is_near and current.index > 1 and not is_converged and error > STALLED_ERROR_RATIO * self._previous_error
         )
         self._previous_error = error
+        self._is_boundary_unsettled = error > (DISTORTION_SIGMAS if current.is_settled else SETTLED_SIGMAS)
         self._step_fraction = 0.5 if is_stalled else 1.0
         return change if current.remaining_count > 0 else Change.NONE
 
@@ -734,9 +737,10 @@ class Area:
         convergence.mark_unsettled_buses(
             tables, scores, self._is_unsettled or has_conflict, has_conflict, self._max_residual
         )
-        if self._has_failed:
+        # Without flow readings, an error at the boundary moves every flow and voltage, and leaves no residual.
+        if self._has_failed or (self._is_boundary_unsettled and not starts.can_solve_alone(tables)):
             tables.buses["is_unsettled"] = True
-        else:
+        if not self._has_failed:
             reports.check_doubted_reports(tables, self._structure, as_of_us)
             record_inferred_flows(tables, tie_table, as_of_us)
             has_changed = self.explainer.hidden_openings.record_injections(tables, as_of_us)

@@ -154,10 +154,14 @@ class Changes:
     def has_steps(self) -> bool:
         return len(self._steps.sizes) > 0 or bool(self._readings["shift_variance"].any())
 
-    @cached_property
-    def _event_ages_us(self) -> Int64Array:
-        """The age of the earliest step since each sensor's previous reading whose cause could have reached it."""
+    def _compute_event_ages(self, trusts_silence: bool) -> Int64Array:
+        """Return the age of the earliest step since each sensor's previous reading whose cause could have reached it.
+
+        With `trusts_silence` and without slow sensors, a step follows its cause by at most MAX_PROMPT_AGE_US.
+        """
         buses, sizes, ages_us, windows_us, quantities, *_, is_confirmed = self._steps
+        if trusts_silence and not self._evidence.ends["is_aligned"].any():
+            windows_us = np.minimum(windows_us, ages_us + parameters.MAX_PROMPT_AGE_US)
         reach = sizes * parameters.CHANGE_PROFILES[1].decay ** self._region.hop_counts[buses][:, buses]
         is_cause = (reach > parameters.COMPARABLE_RATIO * sizes[:, None]) | (quantities[:, None] == VOLTAGE)
         is_cause &= (ages_us < windows_us[:, None]) & is_confirmed
@@ -183,7 +187,9 @@ class Changes:
         step_buses, sizes, step_ages_us, _, quantities, known_sizes, is_switched, _ = Steps._make(
             column[is_used] for column in self._steps
         )
-        step_ages_us = (self._event_ages_us[is_used] if profile.is_one_event else step_ages_us) - profile.spread_us
+        if profile.is_one_event:
+            step_ages_us = self._compute_event_ages(profile.trusts_silence)[is_used]
+        step_ages_us = step_ages_us - profile.spread_us
         ages_us = np.where(self._has_reading, readings["confirmed_age_us" if profile.trusts_silence else "age_us"], -1)
         if (
             profile.cost == 0

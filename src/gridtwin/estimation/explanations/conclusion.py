@@ -17,7 +17,8 @@ from gridtwin.estimation.explanations.energization import find_idle_buses, find_
 from gridtwin.estimation.explanations.equations import ANY_POSITION, CLOSED_BRANCH
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.hypotheses import GATEWAY_KINDS, KNOWN_CHANGE, Explanation, Hypothesis, Kind
-from gridtwin.estimation.explanations.model_errors import close_outer_loops, score_model_levels
+from gridtwin.estimation.explanations.model_errors import close_outer_loops, compute_angle_variances, score_model_levels
+from gridtwin.estimation.explanations.newer_readings import find_unconfirmed_faults
 from gridtwin.estimation.explanations.openings import bound_openings
 from gridtwin.estimation.explanations.protection import find_angle_conflicts, measure_protection_variances
 from gridtwin.estimation.explanations.rivals import divide_rivals, measure_rival_variances
@@ -112,6 +113,7 @@ def conclude_search(
     assumptions = hypotheses.create_assumptions(frozenset(h for h in shared if h.kind != Kind.REVERSED_GATEWAY))
     is_reversed = any(item.kind == Kind.REVERSED_GATEWAY for item in shared)
     lasting, obsolete, is_rejected = _divide_variances(search, plausible, shared)
+    is_rejected &= ~(yield from find_unconfirmed_faults(search, is_rejected))
     assumptions.added_variances[: len(lasting)] = np.maximum(lasting, obsolete)
     # An injection reading excludes the shunt, so it constrains the flows only as far as the shunt is known.
     shunts = {
@@ -169,6 +171,8 @@ def conclude_search(
     is_disturbed = is_near.any() or find_angle_conflicts(search).any()
     is_widened = protection_variances * is_disturbed + opening_variances > analysis.variances[: len(variances)]
     is_affected[region.element_bus[is_widened.any(axis=1)]] = True
+    if hypotheses.model_sigma:
+        protection_variances[: region.bus_count, 0] += compute_angle_variances(search.scorer, variances)
 
     def select(table: RecordArray, rows: Int64Array, own_rows: Int64Array, count: int) -> RecordArray:
         selected = np.zeros((count, *table.shape[1:]), table.dtype)

@@ -53,6 +53,16 @@ def choose_model_sigma(costs: FloatArray, previous_sigma: float) -> float:
     return float(_SIGMAS[costs.argmin()])
 
 
+def compute_angle_variances(scorer: Scorer, parameter_variances: FloatArray) -> FloatArray:
+    """Return what the impedances' errors add to the variance of each bus's angle from the grid's reference bus.
+
+    `parameter_variances` refer to the region's mean angle, from which the reference is as far as an average bus.
+    """
+    variances = parameter_variances[: scorer.region.bus_count, 0]
+    is_determined = scorer.evidence.readings["is_determined"][: len(variances), 0]
+    return np.asarray(variances + variances[is_determined].sum() / max(is_determined.sum(), 1))
+
+
 def close_outer_loops(scorer: Scorer, analysis: Analysis) -> Analysis:
     """Solve again, with the voltages at the region's edge held at the whole grid's estimate.
 

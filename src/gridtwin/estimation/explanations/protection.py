@@ -172,6 +172,23 @@ def _compute_impedance_sigmas(search: Search, analysis: Analysis, bounds: FloatA
     return np.asarray(sigmas * (find_near_branches(search, is_near) & (sigmas**2 * information > 1)))
 
 
+def _bound_noise_errors(search: Search) -> FloatArray:
+    """Return the largest error of each voltage reading in a burst of noise, at the ends of an estimated tap.
+
+    Such an error is not recorded as a step, and the tap absorbs its residual.
+    """
+    readings = search.scorer.evidence.readings
+    errors = np.zeros(readings.shape)
+    for tap in (item for item in search.best if item.kind == Kind.TAP):
+        buses = search.hypotheses.find_buses(tap)
+        voltages = readings[buses, 1]
+        variances = voltages["variance"] - voltages["shift_variance"]
+        is_noisy = variances > parameters.NOISY_VARIANCE_RATIO * voltages["sensor_sigma"] ** 2
+        sigmas = voltages["sensor_sigma"] * np.sqrt(parameters.BURST_VARIANCE_FACTORS[-1])
+        errors[buses, 1] = parameters.RIVAL_SIGMAS * sigmas * is_noisy
+    return errors
+
+
 def _bound_row_errors(
     search: Search, analysis: Analysis, bounds: FloatArray, is_near: BoolArray, shunt_errors: FloatArray
 ) -> FloatArray:
@@ -181,7 +198,8 @@ def _bound_row_errors(
 
     # A sensor's fault begins with a step of the size of its error.
     readings, injections = slice(0, layout.constraint_start), slice(region.bus_count, 2 * region.bus_count)
-    step_sizes = scorer.evidence.readings["step_size"] * is_near[region.element_bus, None]
+    step_sizes = np.maximum(scorer.evidence.readings["step_size"], _bound_noise_errors(search))
+    step_sizes *= is_near[region.element_bus, None]
     errors[readings] = np.minimum(bounds[readings], step_sizes)
 
     constraints, buses = slice(layout.constraint_start, layout.prior_start), layout.constrained_buses

@@ -20,6 +20,10 @@ class Variances:
         self._tables, self._block = tables, block
         self._period = VARIANCE_PERIOD - area % 5
         self._critical_errors = np.zeros(len(tables.rows))
+        self._undetermined_rows = np.zeros(0, np.int64)
+        """The rows that were undetermined and had no weight when the variances were computed."""
+        self._undetermined_excess = np.zeros(0, np.float32)
+        """Their `excess` at that time. Screening overwrites that of the tables."""
         self._has_critical = self.has_new_critical = False
         self._is_covariance_queued = self._is_batch_due = False
         self._modes, self._variance_age = b"", 0
@@ -32,6 +36,10 @@ class Variances:
     def request_update(self, structure: Structure, are_overwritten: bool, is_exact: bool, is_live: bool) -> None:
         """Call this once a round's weights are set. `are_overwritten` if screening has replaced the rows' variances."""
         change = sparse.measure_weight_change(self._tables)
+        if len(self._undetermined_rows):
+            weights = self._tables.rows["weight"][self._undetermined_rows]
+            changes = weights[weights > 0].astype(np.float64) * self._undetermined_excess[weights > 0]
+            change = max(change, float(changes.max(initial=0.0)))
         # The rows of a bus that was not solved have no variance by which to measure a change of their weights.
         modes = self._tables.ends["mode"].tobytes() + self._tables.buses["is_solved"].tobytes()
         self._block.needs_covariance |= (
@@ -71,6 +79,9 @@ class Variances:
         """Call this once the rows have new variances, and the residuals of the same solve."""
         self._has_critical, has_new_critical = critical.draw_critical_errors(self._tables, self._critical_errors)
         self.has_new_critical |= has_new_critical
+        rows = self._tables.rows
+        self._undetermined_rows = np.flatnonzero((rows["excess"] > rows["variance"]) & (rows["weight"] == 0))
+        self._undetermined_excess = rows["excess"][self._undetermined_rows]
 
     def finish_attempt(self, structure: Structure) -> None:
         if self.has_new_critical:

@@ -1,0 +1,40 @@
+"""Unreported changes that only some of the slow scans have shown so far."""
+
+import numpy as np
+import pytest
+
+from tests.estimation.test_ended_flows import assert_no_rejections
+from tests.estimation.test_unreported_trips import ANY_FAULTS, assert_no_wrong_answers, replay_seed
+from tests.estimation.timeline import LOADS, Timeline, create_ring_system
+
+
+def create_staggered_timeline(seed):
+    timeline = Timeline(create_ring_system(scanned_buses=LOADS), seed)
+    timeline.advance(0.5)
+    timeline.due_times_s[:] = np.random.default_rng(seed).uniform(0.5, 10, len(timeline.due_times_s))
+    timeline.advance(4)
+    return timeline
+
+
+@pytest.mark.parametrize("seed", [10, 15, 18])
+def test_the_first_scan_after_a_load_step_is_not_listed_as_rejected(seed):
+    timeline = create_staggered_timeline(seed)
+    timeline.change_load(5, 30)
+    timeline.advance(10)
+    assert_no_rejections(timeline)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_biased_sensor_is_listed_once_the_other_sensors_have_been_scanned(seed):
+    timeline = create_staggered_timeline(seed)
+    timeline.filters["p4from"] = lambda value: value + 12
+    delay_s = timeline.due_times_s[timeline.sensor_ids == "p4from"].item() - timeline.time_s
+    assert timeline.list_rejected_sensors(timeline.advance(delay_s + 11)) == ["p4from"]
+
+
+async def test_a_reading_without_a_step_that_only_older_scans_contradict_is_not_listed():
+    assert_no_wrong_answers(await replay_seed(201142, ANY_FAULTS))
+
+
+async def test_a_voltage_in_a_burst_of_noise_that_fits_as_a_tap_gives_no_false_value():
+    assert (await replay_seed(200894, ANY_FAULTS)).durations_s["false_value"] < 0.5
