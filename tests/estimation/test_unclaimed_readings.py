@@ -35,3 +35,12 @@ def test_current_readings_do_not_expire_with_the_last_claim_of_their_gateway():
     for state in states:
         assert (state.breakers["reason"] == Reason.MEASURED).all()
     np.testing.assert_array_equal(states[0].branches["label"], states[1].branches["label"])
+
+
+def test_a_crew_report_does_not_expire_with_the_last_claim_of_its_gateway():
+    system = create_system(120, 1)
+    (frame,) = create_case(system).get_frames()
+    frame.breakers["evidence"][0] = Evidence.OVERRIDE
+    for claim_age_us in (3_500_000, 4_500_000, 5_500_000):
+        frame.gateway_age_us[:] = claim_age_us
+        assert estimate_frames(system, [frame], AS_OF_US, is_live=True).breakers["reason"][0] == Reason.OVERRIDE

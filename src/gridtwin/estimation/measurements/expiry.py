@@ -25,7 +25,7 @@ def expire_silent_gateways(tables: Tables, gateway_age_us: IndexArray) -> None:
     is_removed = (gateway >= 0) & is_expired[gateway] & (rows["reading_weight"] > 0) & (rows["age_us"] > min_age_us)
     rows["reading_weight"][is_removed] = rows["weight"][is_removed] = 0.0
     is_removed = (ends["breaker"] >= 0) & is_expired[ends["gateway"]]
-    is_removed &= ends["is_override"] | (ends["silence_us"] > min_age_us)
+    is_removed &= ends["silence_us"] > min_age_us  # It is 0 for a crew report.
     ends["report"][is_removed], ends["change_age_us"][is_removed] = UNREPORTED, NO_AGE_US
 
 
