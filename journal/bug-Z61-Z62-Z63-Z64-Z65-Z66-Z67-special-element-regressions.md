@@ -10,10 +10,8 @@
 | Z64 | A pump with a rating was not counted as lost | Only units without capacity counted | Every consuming unit counts |
 | Z65 | A file that `runpp` solves was refused | Leakage ratios were always required | Only in a T model with a magnetizing branch |
 | Z66 | Back from an earlier model's version opened another live substation | Only links to stored versions were resolved again | Live links are too |
+| Z67 | 0.894 pu was missed | A capability curve was evaluated at the schedule | The model stores the curve, and a what-if evaluates it at the version's output |
 
-**Open: Z67.** A capability curve applies at the scheduled output, not the published one, which hid an undervoltage. The stored model
-needs a table of curves; that has not been tried.
-
-**Test.** tests/whatif/test_special_elements.py and tests/console/test_model_differences.py. Z67 is in tests/known_bugs/test_what_if_limits.py.
+**Test.** tests/whatif/test_special_elements.py and tests/console/test_model_differences.py.
 
 **Cost.** Not measured.

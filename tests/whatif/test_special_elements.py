@@ -166,3 +166,22 @@ def test_a_loss_of_generation_does_not_lower_a_static_generator(tmp_path):
     system, state = estimate_network(tmp_path, net)
     result = run_actions(system, state, [("lose_branch", 2)])
     assert get_final_flow(system, state, result, 1) == pytest.approx(-49.8, abs=1)
+
+
+def test_a_capability_curve_applies_at_the_published_output(tmp_path):
+    truth = create_parallel_network(160, 60)
+    truth.bus["min_vm_pu"], truth.bus["max_vm_pu"] = 0.93, 1.1
+    curve = {
+        "id_q_capability_characteristic": 0,
+        "reactive_capability_curve": True,
+        "curve_style": "straightLineYValues",
+    }
+    pandapower.create_sgen(truth, 0, 1)
+    pandapower.create_gen(truth, 1, 100, 1.0, max_p_mw=100, min_q_mvar=-25, max_q_mvar=25, **curve)
+    columns = {"id_q_capability_curve": 0, "p_mw": [10.0, 100.0], "q_min_mvar": -25.0, "q_max_mvar": [90.0, 25.0]}
+    truth["q_capability_curve_table"] = pd.DataFrame(columns)
+    create_q_capability_characteristics_object(truth)
+    model = copy.deepcopy(truth)
+    model.gen["p_mw"] = 10.0
+    assert solve_network(truth, [0]).res_bus.vm_pu[1] < 0.91
+    assert run_actions(*estimate_network(tmp_path, model, solve_network(truth)), [("lose_branch", 0)]).violations

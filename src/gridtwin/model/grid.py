@@ -221,6 +221,24 @@ class Compensators:
         return len(self.bus_id)
 
 
+@dataclass(frozen=True)
+class CapabilityCurves:
+    """Points of generators' reactive limits, in ascending order of `p_mw` for each generator."""
+
+    bus_id: Int64Array
+    generator_id: Int64Array
+    p_mw: FloatArray
+    min_q_mvar: FloatArray
+    max_q_mvar: FloatArray
+
+    def __len__(self) -> int:
+        return len(self.bus_id)
+
+
+def create_empty_capability_curves() -> CapabilityCurves:
+    return CapabilityCurves(np.zeros(0, np.int64), np.zeros(0, np.int64), *np.zeros((3, 0)))
+
+
 def create_empty_dependent_loads() -> DependentLoads:
     return DependentLoads(np.zeros(0, np.int64), *np.zeros((6, 0)))
 
@@ -249,6 +267,7 @@ class Grid:
     shunt_steps: ShuntSteps = field(default_factory=create_empty_shunt_steps)
     dependent_loads: DependentLoads = field(default_factory=create_empty_dependent_loads)
     compensators: Compensators = field(default_factory=create_empty_compensators)
+    capability_curves: CapabilityCurves = field(default_factory=create_empty_capability_curves)
 
 
 def get_end_buses(grid: Grid) -> IndexArray:

@@ -86,7 +86,11 @@ def validate_grid(grid: Grid) -> None:
     ):
         require_rows(is_valid, "branch", branches.id, field, values, expected)
     _validate_positions(grid)
-    for element, table in (("load row", grid.dependent_loads), ("compensator row", grid.compensators)):
+    for element, table in (
+        ("load row", grid.dependent_loads),
+        ("compensator row", grid.compensators),
+        ("capability curve row", grid.capability_curves),
+    ):
         rows = np.arange(len(table))
         _validate_table(element, table, rows, {})
         require_rows(np.isin(table.bus_id, buses.id), element, rows, "bus_id", table.bus_id, "the ID of a bus")

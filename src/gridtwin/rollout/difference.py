@@ -117,6 +117,7 @@ def _describe_tables(system: System) -> dict[str, _Table]:
         ),
         "voltage-dependent loads": _describe_bus_elements(grid.dependent_loads),
         "compensators": _describe_bus_elements(grid.compensators),
+        "capability curve points": _describe_bus_elements(grid.capability_curves),
         "gateways": _Table(sensors.gateway_id, sensors.gateway_id, gateway_columns, {}),
         "sensors": replace(sensor_table, formatters=formatters),
     }

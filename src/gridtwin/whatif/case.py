@@ -25,6 +25,7 @@ from gridtwin.whatif.units import (
     LOAD_UNCERTAINTY,
     compute_reactive_biases,
     divide_injections,
+    interpolate_reactive_limits,
 )
 from gridtwin.whatif.voltage_response import (
     LoadComposition,
@@ -186,7 +187,7 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
         injection + compensator_mva - 1j * (regulated_mvar + passive_mvar),
         tolerance[:, 0],
     )
-    sources = concatenate_tables([division.generators, regulators])
+    sources = concatenate_tables([interpolate_reactive_limits(division.generators, grid.capability_curves), regulators])
     started_rows = np.flatnonzero(is_started)
     sources.max_p_mw[started_rows] = sources.p_mw[started_rows]
     setpoint, published_pu = sources.voltage_setpoint_pu, magnitude[sources.bus_index]

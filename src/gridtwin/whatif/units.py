@@ -5,7 +5,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
-from gridtwin.model.grid import Buses, Generators
+from gridtwin.model.grid import Buses, CapabilityCurves, Generators
 
 EXTERNAL_GRID_CAPACITY_MW = 1e5
 LOAD_UNCERTAINTY = 0.25
@@ -85,6 +85,16 @@ def divide_injections(
         (sum_by_bus(p_mw) + 1j * sum_by_bus(q_mvar)) * has_generator - injection_mva,
         np.stack([lowest_mw - margin_mw, highest_mw + margin_mw]),
     )
+
+
+def interpolate_reactive_limits(generators: Generators, curves: CapabilityCurves) -> Generators:
+    """Return `generators` with the limits of their `curves` at their present output."""
+    min_q_mvar, max_q_mvar = generators.min_q_mvar.copy(), generators.max_q_mvar.copy()
+    for row in np.flatnonzero(np.isin(generators.id, curves.generator_id)):
+        is_point = curves.generator_id == generators.id[row]
+        for limits, values in ((min_q_mvar, curves.min_q_mvar), (max_q_mvar, curves.max_q_mvar)):
+            limits[row] = np.interp(generators.p_mw[row], curves.p_mw[is_point], values[is_point])
+    return replace(generators, min_q_mvar=min_q_mvar, max_q_mvar=max_q_mvar)
 
 
 def compute_reactive_ranges(generators: Generators) -> FloatArray:

@@ -18,6 +18,7 @@ from gridtwin.model.importers.pandapower_characteristics import (
     apply_capability_curves,
     find_characteristic_rows,
     merge_characteristics,
+    tabulate_capability_curves,
 )
 from gridtwin.model.importers.pandapower_missing_values import describe_missing_schedules, refuse_missing_parameters
 from gridtwin.model.importers.pandapower_network import SIDES, SWITCH_TYPES, WINDINGS, Network, unwrap_value
@@ -63,6 +64,8 @@ def parse_pandapower(document: dict[str, Any], frequency_hz: float | None = None
     network.refuse_unread_elements()
     position = _get_positions(buses)
     grid = builder.build_grid(None if position is None else position[bus_row])
+    first_id = len(network["sgen"]) + len(network["asymmetric_sgen"]) + 1
+    grid = replace(grid, capability_curves=tabulate_capability_curves(network, first_id))
     return replace(_convert_measurements(grid, network), grid_notes=(*notes, *describe_missing_schedules(network)))
 
 

@@ -7,9 +7,10 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray
 from gridtwin.errors import InvalidInputError
+from gridtwin.model.grid import UNLIMITED_MW, CapabilityCurves, create_empty_capability_curves
 from gridtwin.model.importers.pandapower_network import Network, unwrap_value
 from gridtwin.model.importers.records import Records
-from gridtwin.model.tables import find_rows
+from gridtwin.model.tables import concatenate_tables, find_rows
 
 _COMMON_FIELDS = ("voltage_ratio", "angle_deg", "p_mw", "q_mvar")
 """Unlike the vk columns, they apply to every row of their table."""
@@ -73,6 +74,22 @@ def apply_capability_curves(rows: Records, network: Network) -> Records:
     return rows
 
 
+def tabulate_capability_curves(network: Network, first_generator_id: int) -> CapabilityCurves:
+    """Return the curves of the table `gen`. `apply_capability_curves` must have validated them."""
+    rows, curves, parts = network["gen"], network["q_capability_characteristic"], [create_empty_capability_curves()]
+    is_used = network.options.enforce_q_lims and len(curves) > 0
+    for row in np.flatnonzero(is_used and rows.get_flags("reactive_capability_curve", False)):
+        unit = rows.select(np.array([row]))
+        (curve_row,) = unit.find_references("id_q_capability_characteristic", curves.name, curves.id)
+        splines = [curves.get_objects(f"q_{bound}_characteristic")[curve_row] for bound in ("min", "max")]
+        p_mw = np.unique(np.concatenate([_decode_spline(spline)[2] for spline in splines]))
+        points = apply_capability_curves(rows.select(np.full(len(p_mw), row)).with_numbers("p_mw", p_mw), network)
+        ids = points.get_numbers("bus").astype(np.int64), np.full(len(p_mw), first_generator_id + row, np.int64)
+        limits = points.get_numbers("min_q_mvar", -UNLIMITED_MW), points.get_numbers("max_q_mvar", UNLIMITED_MW)
+        parts.append(CapabilityCurves(*ids, p_mw, *limits))
+    return concatenate_tables(parts)
+
+
 def _evaluate_splines(splines: Records, field: str, spline_row: IndexArray, position: FloatArray) -> FloatArray:
     values = np.empty(len(position))
     for row in np.unique(spline_row):
@@ -83,14 +100,20 @@ def _evaluate_splines(splines: Records, field: str, spline_row: IndexArray, posi
     return values
 
 
-def _evaluate_spline(encoded: Any, position: FloatArray) -> FloatArray:
-    from scipy import interpolate  # Its import is slow, and few files need it.
-
+def _decode_spline(encoded: Any) -> tuple[Any, dict[str, Any], FloatArray, FloatArray]:
+    """Return the decoded object, its members, and the coordinates of its points."""
     encoded = json.loads(encoded) if isinstance(encoded, str) else encoded
     members = dict(json.loads(encoded["_object"]) if isinstance(encoded["_object"], str) else encoded["_object"])
     x, y = (
         np.array([unwrap_value(item) for item in unwrap_value(members[key])], float) for key in ("x_vals", "y_vals")
     )
+    return encoded, members, x, y
+
+
+def _evaluate_spline(encoded: Any, position: FloatArray) -> FloatArray:
+    from scipy import interpolate  # Its import is slow, and few files need it.
+
+    encoded, members, x, y = _decode_spline(encoded)
     if encoded["_class"] == "Characteristic":
         return np.asarray(np.interp(position, x, y))
     if encoded["_class"] != "SplineCharacteristic":
