@@ -1,5 +1,9 @@
 """A log node serves one shard, whatever the metadata store says."""
 
+import asyncio
+import contextlib
+from unittest.mock import AsyncMock
+
 import pytest
 from msgspec.structs import replace
 
@@ -16,8 +20,12 @@ from gridtwin.log.membership import (
     update_node_record,
 )
 from gridtwin.log.status import GetLogStatus, LogNodeStatus
+from gridtwin.metadata.memory import MemoryStore
+from gridtwin.protocol.rpc import RpcPool
 from gridtwin.runtime.config import NodeConfig
-from tests.log.harness import LogCluster, retry_call, wait_until
+from gridtwin.versions import head
+from gridtwin.versions.witness import VersionWitness, WitnessSources
+from tests.log.harness import SECURITY, LogCluster, retry_call, wait_until
 from tests.log.test_recovery import has_members, wait_until_registered
 
 
@@ -88,3 +96,32 @@ async def test_an_old_record_does_not_revive_a_cancelled_drain_request(cluster):
     await cluster.start("a0")
     await wait_until_registered(cluster, "a0", old_record)
     assert not (await fetch_node_record(cluster.metadata, "a0")).is_drain_requested
+
+
+async def test_drained_nodes_with_empty_disks_form_no_shard_while_the_store_is_empty(tmp_path):
+    initial_names, spare_names = ("a0", "b0", "c0"), ("s0", "s1", "s2")
+    async with LogCluster(tmp_path, spare_count=3) as cluster:
+        await cluster.stop(*initial_names)
+        membership = Membership(0, 6, tuple(map(cluster.config.get_node, spare_names)))
+        await store_membership(cluster.metadata, membership, 0)
+        await cluster.wait_until_serving(*spare_names)
+        await cluster.stop(*spare_names)
+        cluster.metadata = MemoryStore()
+        for name in initial_names:
+            cluster.wipe(name)
+        start_task = asyncio.create_task(cluster.start(*initial_names))
+        await asyncio.sleep(0.3)
+        await cluster.start(*spare_names)
+        await start_task
+        assert [cluster.services[name].get_status().state for name in initial_names] == ["spare"] * 3
+
+
+async def test_no_history_starts_while_a_member_that_the_store_lacks_has_versions(cluster, monkeypatch):
+    monkeypatch.setattr(head, "LOST_STORE_DELAY_S", 0.0)
+    await retry_call(cluster.client.call, 0, PutBlob(b"manifest", tag=7), BlobRef, 5.0)
+    empty_store, empty_shard = MemoryStore(), AsyncMock(**{"find_highest_tag.return_value": 0})
+    with contextlib.closing(RpcPool(SECURITY)) as peers:
+        witness = VersionWitness(WitnessSources(cluster.config, peers, empty_store))
+        await retry_call(witness.require_informed)
+        with pytest.raises(UnavailableError, match="the log has version=7"):
+            await head.HeadWriter(empty_store, empty_shard, witness).start_term()

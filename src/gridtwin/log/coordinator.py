@@ -4,6 +4,7 @@ Replication never waits for any of this, so ingest continues while the metadata 
 """
 
 import asyncio
+import contextlib
 import math
 import secrets
 import time
@@ -13,9 +14,10 @@ from typing import TYPE_CHECKING
 import msgspec
 import structlog
 
-from gridtwin.errors import UnavailableError
+from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.log.identity import Identity, IdentityFile
 from gridtwin.log.membership import (
+    GetKnownMembership,
     Membership,
     NodeRecord,
     fetch_changed_memberships,
@@ -33,6 +35,7 @@ from gridtwin.log.status import GetLogStatus, LogNodeStatus
 from gridtwin.metadata.polling import get_poll_factor
 from gridtwin.runtime.config import NodeConfig
 from gridtwin.versions.checked_store import is_store_known_outdated
+from gridtwin.versions.witness import fetch_head
 
 if TYPE_CHECKING:
     from gridtwin.runtime.context import NodeContext
@@ -43,6 +46,8 @@ URGENT_POLL_FACTOR = 10
 TOKEN_INTERVAL_S = 10.0
 """A disk image that is older than this is recognized as old, even if it stems from the node's last run."""
 SPARE_TIMEOUT_S = 1.0
+SPARE_START_TIMEOUT_S = 15.0
+"""How long a node with an empty disk waits for a configured spare while the metadata store shows no version."""
 
 logger = structlog.get_logger()
 
@@ -67,6 +72,35 @@ class Coordinator:
         if membership is None and shard is not None:
             membership = get_initial_membership(self._context.config, shard)
         return membership if membership is not None and self._name in membership.names else None
+
+    async def recover_membership(self) -> None:
+        """For an empty disk: store the newest membership of the node's configured shard that a former spare knows.
+
+        Otherwise initial replicas that have all been replaced would form epoch 0 again, as a complete and empty shard.
+        """
+        context, memberships = self._context, list[Membership]()
+        awaited = {node.name: node for node in context.config.get_nodes("log") if node.shard is None}
+
+        async def ask_spare(node: NodeConfig) -> None:
+            with contextlib.suppress(GridtwinError):
+                client = context.peers.get(node.rpc_address)
+                reply = await client.call(GetKnownMembership(), list[Membership], SPARE_TIMEOUT_S)
+                memberships.extend(item for item in reply if item.shard == context.node.shard)
+                del awaited[node.name]
+
+        deadline_s = time.monotonic() + SPARE_START_TIMEOUT_S
+        while True:
+            await asyncio.gather(*map(ask_spare, awaited.values()))
+            if memberships or not awaited or time.monotonic() >= deadline_s or await self._has_stored_version():
+                break
+            await asyncio.sleep(POLL_INTERVAL_S / 4)
+        if memberships:
+            await asyncio.to_thread(self._identity.update, membership=max(memberships, key=lambda item: item.epoch))
+
+    async def _has_stored_version(self) -> bool:
+        with contextlib.suppress(UnavailableError, TimeoutError):
+            return (await asyncio.wait_for(fetch_head(self._context.metadata), SPARE_TIMEOUT_S)).manifest is not None
+        return False
 
     async def wait_for_membership(self) -> Membership:
         """Return the membership that adds this spare to a shard."""

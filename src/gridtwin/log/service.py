@@ -77,6 +77,12 @@ class LogService:
         context.server.register(FindTaggedBlob, self._find_tagged_blob)
         context.add_status("log", lambda: msgspec.to_builtins(self.get_status()))
         coordinator = Coordinator(context, self._identity)
+        shard = context.node.shard
+        has_data = self._identity.value.membership is not None or (context.data_directory / f"shard-{shard}").exists()
+        if shard is not None and not has_data:
+            self._is_spare = False
+            await coordinator.recover_membership()
+            self._is_spare = True
         while True:
             membership = coordinator.get_own_membership() or await self._run_spare(coordinator)
             self._is_spare = False

@@ -83,6 +83,9 @@ class HeadWriter:
         """Raise an error if the head is behind the log. Such a head is deleted, so that nothing builds on the store."""
         witness = self._witness
         known_version, version = witness.version, await self._blob_store.find_highest_tag()
+        if self.head.manifest is None and not version:
+            # An empty store names each shard's initial replicas, which may all have been replaced.
+            version = await witness.fetch_logged_version()
         await self.confirm_term()
         manifest = self.head.manifest
         if version <= self.head.get_newest_version():

@@ -157,6 +157,12 @@ class VersionWitness:
         if (sources := self._sources) is not None and time.monotonic() - self._recorded_at_s > REFRESH_INTERVAL_S:
             await self._ask_log(sources, range(sources.config.total_shard_count), REFRESH_TIMEOUT_S)
 
+    async def fetch_logged_version(self) -> int:
+        """Return the newest version on any log node that answers, whichever members the metadata store names."""
+        if (sources := self._sources) is None:
+            return 0
+        return await self._ask_log(sources, range(sources.config.total_shard_count), REQUEST_TIMEOUT_S)
+
     async def is_newest(self, version: int) -> bool:
         """Whether every sequencer answers, and no witness knows a later version."""
         if self._sources is None:
@@ -210,8 +216,11 @@ class VersionWitness:
         self._refreshed_at_s = time.monotonic()
         return replies
 
-    async def _ask_log(self, sources: WitnessSources, shards: Collection[int], timeout_s: float) -> None:
-        """A shard's manifests are all on its members together, and on any two of them that are in good standing."""
+    async def _ask_log(self, sources: WitnessSources, shards: Collection[int], timeout_s: float) -> int:
+        """Return the newest version in the replies.
+
+        A shard's manifests are all on its members together, and on any two of them that are in good standing.
+        """
         nodes = {node.name: node for node in sources.config.get_nodes("log")}
         with contextlib.suppress(UnavailableError, TimeoutError):
             memberships = await asyncio.wait_for(fetch_changed_memberships(sources.metadata), REFRESH_TIMEOUT_S)
@@ -233,3 +242,4 @@ class VersionWitness:
                         self._awaited_shards.discard(status.shard)
 
         await asyncio.gather(*(ask_node(node) for node in nodes.values() if node.shard in (None, *shards)))
+        return max((item.version or 0 for statuses in replies.values() for item in statuses.values()), default=0)
