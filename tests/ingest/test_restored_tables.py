@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from gridtwin.client.gateway_translation import Translation
 from gridtwin.client.spool import Spool
@@ -82,3 +83,20 @@ def test_no_reading_is_sent_as_another_sensor(own, cluster, keeps_indices, expec
         known, unknown = translation.split_batch(create_batches(index, 1, 0.0)[0])
         sent = np.frombuffer(translation.translate_batch(known).body, READING_DTYPE)["wire_index"].tolist()
         assert (sent, unknown.reading_count) == (([], 1) if target is None else ([target], 0))
+
+
+async def test_the_readings_of_an_emptied_wire_index_are_not_sent_as_another_sensor(shard):
+    table, index = get_cluster_table(), get_wire_index("p3")
+    # After the backup, "added" had the wire index that the restored cluster has given to "p3", and then a new one.
+    ids = [*table.ids[:index], "added", *table.ids[index + 1 :]]
+    write_spool(shard.spool_directory, replace(table, ids=ids), {"p1": 1.0, "added": 2.0})
+    ids[index] = ""
+    for value in (3.0, 4.0):
+        client = shard.create_client(spool_directory=shard.spool_directory)
+        if value == 3.0:
+            client._adopt_sensors(client._buffer, replace(table, ids=[*ids, "added", "p3"]), get_system_time_us())
+        async with client:
+            client.report("p1", value)
+            client.report("p3", value)
+            await wait_until(lambda value=value: {1.0, value} <= set(shard.read_values("p1")))
+        assert set(shard.read_values("p3")) == {3.0, value}

@@ -114,6 +114,7 @@ class GatewayClient:
         self._on_gap = on_gap
         self._spool = None if spool_directory is None else Spool(Path(spool_directory), gateway_id)
         sensors = self._spool.sensors if self._spool else None
+        self._former_ids = self._spool.former_ids if self._spool else {}
         self._buffer = None if sensors is None else ReadingBuffer(sensors, self._clock.time_us)
         if self._spool is not None and self._buffer is not None:
             restore_repetitions(self._spool.repetitions_path, self._buffer)
@@ -430,7 +431,8 @@ class GatewayClient:
         previous = self._delivery.translation
         if previous is not None and previous.cluster_table_hash == sensors.compute_hash():
             return
-        translation = Translation(buffer.sensors, sensors, keeps_indices=self._flush_interval_s is None)
+        translation = Translation(buffer.sensors, sensors, self._flush_interval_s is None, self._former_ids)
+        self._former_ids = translation.former_ids
         buffer.set_sensors(translation.sensors, now_us)
         if not translation.is_identity and (unknown_ids := translation.unknown_ids):
             logger.error("sensors_not_in_model", gateway_id=self.gateway_id, sensor_ids=unknown_ids[:10])
@@ -462,7 +464,7 @@ class GatewayClient:
     def _write_sensors(self) -> None:
         if self._spool is not None and self._buffer is not None:
             try:
-                self._spool.save_sensors(self._buffer.sensors)
+                self._spool.save_sensors(self._buffer.sensors, self._former_ids)
             except OSError as error:
                 logger.error("sensor_table_not_saved", error=str(error))
                 self._next_save_s = time.monotonic() + SAVE_RETRY_DELAY_S

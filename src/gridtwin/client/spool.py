@@ -91,6 +91,7 @@ class _Identity(msgspec.Struct):
     format_version: int
     gateway_id: str
     sensors: SensorTable | None = None
+    former_ids: dict[int, str] = {}
 
 
 class Spool:
@@ -128,8 +129,13 @@ class Spool:
         """The table that defines the wire indices of the spooled batches."""
         return self._identity.sensors
 
-    def save_sensors(self, sensors: SensorTable) -> None:
-        self._identity.sensors = sensors
+    @property
+    def former_ids(self) -> dict[int, str]:
+        """The IDs that empty entries of `sensors` had, by wire index."""
+        return self._identity.former_ids
+
+    def save_sensors(self, sensors: SensorTable, former_ids: dict[int, str] | None = None) -> None:
+        self._identity.sensors, self._identity.former_ids = sensors, former_ids or {}
         write_file_atomically(self._identity_path, msgspec.json.encode(self._identity))
 
     def save_samples(self, last_sample: ClockSample | None) -> None:
