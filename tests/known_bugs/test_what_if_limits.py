@@ -26,3 +26,11 @@ def test_the_range_covers_a_trip_that_an_error_of_a_reactance_hides(tmp_path):
     if solve_network(truth, [0]).res_line.loading_percent[1] < 103:
         pytest.fail("the true grid has no overload")
     assert len(result.steps) > 1 or result.outcome_range is not None
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Z64: a pump with a rating supplies its own island")
+def test_a_rated_pump_that_is_islanded_counts_as_lost(tmp_path):
+    model = create_network(2, (0, 1))
+    pandapower.create_ext_grid(model, 0)
+    pandapower.create_gen(model, 1, -60, sn_mva=70)
+    assert run_actions(*estimate_network(tmp_path, model), [("lose_branch", 0)]).lost_mw > 59
