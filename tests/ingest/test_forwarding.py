@@ -7,10 +7,13 @@ from unittest.mock import Mock
 import numpy as np
 
 from gridtwin.errors import UnavailableError
+from gridtwin.ingest.messages import EarlierBatches
 from gridtwin.ingest.moved_gateways import BatchCopier
 from gridtwin.ingest.points import GatewayPoints
+from gridtwin.log.entries import StreamKind
 from gridtwin.telemetry.messages import STORED_READING_DTYPE
 from gridtwin.telemetry.queries import ReadingPage, TelemetryQueries
+from tests.ingest.harness import wait_until
 from tests.polling import TIMEOUT_S
 
 ACTIVATION_US = 10**15
@@ -44,3 +47,27 @@ async def test_the_scan_covers_the_longest_scan_period(small_system, monkeypatch
     sensors = replace(small_system.sensors, scan_period_s=np.full(count, 30.0), is_on_change=np.zeros(count, np.bool_))
     system = replace(small_system, sensors=sensors)
     assert (await list_scans(monkeypatch, system, system))[0][1] <= ACTIVATION_US - 30_000_000
+
+
+async def test_a_live_batch_is_copied_to_a_shard_that_refuses_replay(shard, monkeypatch):
+    earlier_log, refusals, acknowledged = shard.logs[3], [], []
+    append_entry = earlier_log.append
+
+    def refuse_replay(kind, *arguments):
+        earlier_log.failure = "disk_state=REPLAY_REFUSED" if kind == StreamKind.REPLAY else None
+        return append_entry(kind, *arguments)
+
+    async def copy_batches(*_, **options):
+        await shard.servers[3]._append_earlier_batches(EarlierBatches(b"", 0, 0, **options))
+
+    earlier_log.append = refuse_replay
+    monkeypatch.setattr(BatchCopier, "copy_batches", copy_batches)
+    monkeypatch.setattr(BatchCopier, "select_batches", lambda *arguments: np.ones(len(arguments[-1]), np.bool_))
+    for server in shard.servers.values():
+        server._points.has_moved_gateways = True
+    options = {"on_refused": lambda *details: refusals.append(details), "on_acknowledged": acknowledged.append}
+    async with shard.create_client(**options) as client:
+        client.report("p1", 1.0)
+        await wait_until(lambda: acknowledged or "REPLAY_REFUSED" in str(refusals))
+        assert acknowledged
+        assert earlier_log.append_count

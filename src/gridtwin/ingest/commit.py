@@ -305,7 +305,7 @@ class Committer:
         if needs_copy:
 
             async def copy_and_append(points: GatewayPoints) -> EntryId:
-                await self._copier.copy_batches(points, payload, batches)
+                await self._copier.copy_batches(points, payload, batches, is_live=kind == StreamKind.LIVE)
                 return await self._log.append(kind, entry, min_time_us, max_time_us, plain_bytes)
 
             task = asyncio.create_task(copy_and_append(self.points))

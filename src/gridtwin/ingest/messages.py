@@ -53,3 +53,5 @@ class EarlierBatches(msgspec.Struct, frozen=True):
     payload: bytes
     min_event_us: int
     max_event_us: int
+    is_live: bool = False
+    """Whether a live batch waits for this copy, which must then be stored even if the shard refuses replay."""

@@ -54,7 +54,9 @@ class BatchCopier:
             is_selected[row] = min(start_us, header["reported_from_us"] or start_us) < self._get_activation_us()
         return is_selected
 
-    async def copy_batches(self, points: GatewayPoints, payload: bytearray, batches: RecordArray) -> None:
+    async def copy_batches(
+        self, points: GatewayPoints, payload: bytearray, batches: RecordArray, is_live: bool = False
+    ) -> None:
         """Return once the copies of the validated `batches` are durable."""
         gateways, copies = points.catalog.gateways, defaultdict(list)
         for key, offset in batches[["gateway_index", "offset"]].tolist():
@@ -65,7 +67,11 @@ class BatchCopier:
         await asyncio.gather(
             *(
                 self._shards.call(
-                    shard, EarlierBatches(b"".join(items), *times_us), types.NoneType, COPY_TIMEOUT_S, channel="copies"
+                    shard,
+                    EarlierBatches(b"".join(items), *times_us, is_live),
+                    types.NoneType,
+                    COPY_TIMEOUT_S,
+                    channel="copies",
                 )
                 for shard, items in copies.items()
             )

@@ -382,7 +382,11 @@ class IngestServer:
         ]
 
     async def _append_earlier_batches(self, request: EarlierBatches) -> None:
-        await self._replica.append(StreamKind.REPLAY, request.payload, request.min_event_us, request.max_event_us)
+        entry = request.payload, request.min_event_us, request.max_event_us
+        future = self._replica.append(StreamKind.REPLAY, *entry)
+        if request.is_live and future.done() and future.exception() is not None:
+            future = self._replica.append(StreamKind.LIVE, *entry)
+        await future
 
     async def _append_override(self, request: OverrideRequest) -> None:
         catalog, override = self._points.catalog, request.override
