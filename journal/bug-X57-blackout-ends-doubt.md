@@ -17,6 +17,7 @@ needs a live voltage.
 **Cost.** Correct breakers behind a trip with stuck statuses can stay unknown during the outage.
 
 **Without any meter** on the branch or its buses' loads, no flow ends, and only the search doubts the status. An end now remembers that
-it lay between a live bus and a voltage of 0 for over 5 s.
+it lay between a live bus and a voltage of 0 for over 5 s, or [until both were read again](bug-X65-prompt-blackout-ends-doubt.md).
+Checkpoints store that. At a tie, the other area's voltage counts as whichever makes the conflict.
 
-**Open** (`tests/known_bugs/test_events_after_openings.py`). That needs both buses in one area, and no checkpoint stores it.
+**Open** (`tests/known_bugs/test_events_after_openings.py`). The doubt about an unmetered tie ends if the supply is lost within 5 s of the trip.

@@ -182,18 +182,35 @@ def test_deenergization_ends_no_doubt_about_a_refuted_status(stuck_ids, delay_s,
     assert not timeline.list_errors(timeline.time_s, state)
 
 
-def assert_deenergization_keeps_unmetered_branch_doubted(area_count):
+def assert_deenergization_keeps_unmetered_branch_doubted(area_count, delay_s=8, has_failover=False):
     timeline = Timeline(create_ring_system(area_count, omitted=["p8", "q8", "p9", "q9", *list_flow_sensors(10)]))
     timeline.has_zero_clamp = True
     timeline.advance(4)
     timeline.freeze_sensors("cb10from", "cb10to")
     timeline.switch_branch(10, False)
-    state = timeline.advance(8)
+    state = timeline.advance(delay_s)
     assert not timeline.list_errors(timeline.time_s, state)
+    if has_failover:
+        timeline.move_areas()
     timeline.switch_branch(9, False)
     state = timeline.advance(7)
     assert not timeline.list_errors(timeline.time_s, state)
 
 
-def test_deenergization_ends_no_doubt_about_an_unmetered_branch():
-    assert_deenergization_keeps_unmetered_branch_doubted(area_count=1)
+@pytest.mark.parametrize(("area_count", "delay_s"), [(1, 8), (1, 2), (10, 8)])
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_deenergization_ends_no_doubt_about_an_unmetered_branch(area_count, delay_s, has_failover):
+    assert_deenergization_keeps_unmetered_branch_doubted(area_count, delay_s, has_failover)
+
+
+@pytest.mark.parametrize("delay_s", [2, 4])
+def test_reenergization_ends_no_doubt_about_a_stuck_status(delay_s):
+    timeline = Timeline(create_ring_system(omitted=["p8", "q8", "p9", "q9"]))
+    timeline.has_zero_clamp = True
+    timeline.advance(4)
+    timeline.freeze_sensors("cb10from", "cb10to")
+    for branch_id, is_closed in ((10, False), (9, False), (9, True)):
+        timeline.switch_branch(branch_id, is_closed)
+        timeline.advance(delay_s)
+    timeline.advance(3)
+    assert not timeline.list_lasting_errors()

@@ -199,13 +199,14 @@ def test_brief_error_of_a_supply_meter_leaves_an_opening_observed():
     assert_opening_is_observed(timeline, timeline.advance(16), 10)
 
 
-def test_later_fall_of_a_load_does_not_cancel_a_hidden_restoration():
+@pytest.mark.parametrize("delay_s", [1.5, 5])
+def test_later_fall_of_a_load_does_not_cancel_a_hidden_restoration(delay_s):
     timeline = create_substation_timeline()
     timeline.switch_branch(10, False)
     fail_input_card(timeline)
     timeline.change_load(9, -11)
     timeline.switch_branch(10, True)
-    timeline.advance(5)
+    timeline.advance(delay_s)
     timeline.change_load(8, -9)
     state = timeline.advance(3)
     assert not timeline.list_errors(timeline.time_s, state)
@@ -249,3 +250,34 @@ def assert_failover_hides_no_failed_card(has_supply_scan):
 
 def test_failed_card_deenergizes_no_bus_after_a_failover_before_the_supply_is_scanned():
     assert_failover_hides_no_failed_card(has_supply_scan=False)
+
+
+def test_load_step_rejects_no_sensor_of_a_gateway_that_reads_only_zeros():
+    timeline = Timeline(create_ring_system(omitted=("p6", "q6", "p11from", "q11from")))
+    timeline.has_zero_clamp = True
+    timeline.advance(4)
+    timeline.switch_branch(11, False, (1,))
+    timeline.advance(5)
+    timeline.change_load(6, -8)
+    state = timeline.advance(5)
+    assert timeline.list_errors(timeline.time_s, state) == timeline.list_rejected_sensors(state) == []
+
+
+def test_outage_of_the_supplying_bus_before_its_next_scan_hides_no_restoration():
+    timeline = Timeline(
+        create_ring_system(substation=(8, 9), omitted=("p8", "q8"), scanned_buses=LOADS, scan_period_s=2)
+    )
+    timeline.has_zero_clamp = True
+    timeline.advance(5)
+    timeline.switch_branch(10, False)
+    fail_input_card(timeline)
+    timeline.advance(3)
+    timeline.switch_branch(10, True)
+    timeline.advance(1)
+    timeline.switch_branch(9, False)
+    timeline.filters["p9to"] = lambda _: np.nan
+    timeline.advance(4)
+    del timeline.filters["p9to"]
+    timeline.switch_branch(9, True)
+    state = timeline.advance(7)
+    assert not timeline.list_errors(timeline.time_s, state)

@@ -35,6 +35,7 @@ async def replay_seed(seed, **choices):
         create_case("E3: one of two unmeasured parallel lines trips with stuck statuses", 330072, "wrong_breaker"),
         create_case("E6: a load's change is missed until its slow scan", 200916, "false_value"),
         create_case("E11: values that the readings determine are withheld", 200023, "coverage"),
+        create_case("E16: a stuck capacitor in bursts of noise gives a false value", 441025, "false_value"),
     ],
 )
 async def test_a_random_instance_keeps_the_promises(seed, failure):

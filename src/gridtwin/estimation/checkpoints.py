@@ -53,6 +53,8 @@ _BREAKER_DTYPE = np.dtype(
     [("key", "<i8"), ("changed_at_us", "<i8"), ("position", "u1"), *_END_FIELDS, *_CONCLUSION_FIELDS]
 )
 """A breaker without a record has long reported the model's position, and nothing doubts that."""
+_MAY_ISOLATE_DEAD_BUS = -1
+"""The `refuted_at_us` that encodes `may_isolate_dead_bus`. Such an end reports no opening that could be refuted."""
 _BUS_DTYPE = np.dtype([("key", "<i8"), ("dead_until_us", "<i8"), ("restored_at_us", "<i8"), ("had_slack", "?")])
 """For a bus that was just restored, or that has an angle sensor and no path to a slack bus."""
 _FACT_FIELDS = [
@@ -129,7 +131,7 @@ def _select_records(
         is_default &= end.has_been_closed == (is_closed[index] and has_report) and not end.is_inferred_open
         is_default &= not (end.is_doubted or end.is_refuted or end.may_be_cut or past.changed_at_us > 0)
         is_default &= tables.branches[ends[index] // 2].plausible == 0 or end.report == UNREPORTED
-        is_default &= get_opening_verdict(end) == UNTESTED
+        is_default &= get_opening_verdict(end) == UNTESTED and not end.may_isolate_dead_bus
         rows[count] = index
         count += not is_default or as_of_us - end.confirmed_at_us < STEP_MEMORY_US
     breaker_count = count
@@ -194,6 +196,8 @@ class CheckpointCodec:
             records = _create_records(_BREAKER_DTYPE, keys.breakers[rows], operations.breakers[rows], tables.ends[ends])
             records["plausible"] = tables.branches["plausible"][ends // 2]
             records["assumed_far_report"] = tables.ends["assumed_report"][ends ^ 1]
+            is_isolating = tables.ends["may_isolate_dead_bus"][ends] & (records["refuted_at_us"] == 0)
+            records["refuted_at_us"][is_isolating] = _MAY_ISOLATE_DEAD_BUS
             for row in np.flatnonzero(tables.branches["has_pending_supply_step"][ends // 2]):
                 if get_opening_verdict(records[row]) == CONFIRMED:  # No record has that step.
                     set_opening_verdict(records[row], REVOKED)
@@ -241,6 +245,8 @@ class CheckpointCodec:
         rows, records = _find_records(breakers, keys.breakers)
         _copy_fields(operations.breakers, rows, records)
         _copy_fields(tables.ends, self._breaker_ends[rows], records)
+        ends = self._breaker_ends[rows[records["refuted_at_us"] == _MAY_ISOLATE_DEAD_BUS]]
+        tables.ends["may_isolate_dead_bus"][ends], tables.ends["refuted_at_us"][ends] = True, 0
         tables.branches["plausible"][self._breaker_ends[rows] // 2] = records["plausible"]
         tables.ends["assumed_report"][self._breaker_ends[rows] ^ 1] = records["assumed_far_report"]
         # An unchanged report must not look like an operation.

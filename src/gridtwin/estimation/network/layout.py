@@ -142,7 +142,7 @@ END_DTYPE = np.dtype(
         ("voltage_conflict_since_us", "i8"),  # Since one of its buses is live and the other reads 0; otherwise 0.
         ("closed_until_us", "i8"),  # When its status last confirmed CLOSED; 0 if that is unknown.
         ("supply_summed_until_us", "i8"),  # The steps that began by then are part of `supply_change`.
-        ("revoked_at_us", "i8"),  # The value of that time when `supply_change` became significant; otherwise 0.
+        ("revoked_at_us", "i8"),  # When `supply_change` became significant; otherwise 0.
         ("opening_mismatch", "f4"),  # Of the steps at its bus that confirmed the opening, until the next steps there.
         ("supply_change", "f4"),  # The net step of its bus's P balance since a confirmed opening of its branch.
         ("silence_us", "i4"),  # The age of its report if its gateway is silent; otherwise 0.

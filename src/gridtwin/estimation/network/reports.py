@@ -51,6 +51,7 @@ from gridtwin.estimation.network.layout import (
     Structure,
     Tables,
 )
+from gridtwin.estimation.network.supply_steps import get_reading_time
 from gridtwin.estimation.parameters import (
     CONFIRMATION_SIGMAS,
     EVENT_SPREAD_US,
@@ -176,6 +177,15 @@ def _has_opened_later(ends: RecordArray, index: int, time_us: int, scan_delay_us
 
 
 @compile_helper
+def _has_closed_later(tables: Tables, index: int, time_us: int, closed_at_us: int, scan_delay_us: int) -> bool:
+    """Return whether branch `index` has closed after `time_us`, by its flow or a report up to `scan_delay_us` late."""
+    has_later_step = False
+    for end_index in (2 * index, 2 * index + 1):
+        has_later_step |= _get_earliest_step_time(tables.facts[2 * (tables.flow_start + end_index)]) > time_us
+    return closed_at_us - (0 if has_later_step else scan_delay_us) > time_us + EVENT_SPREAD_US
+
+
+@compile_helper
 def _may_have_taken_flow(tables: Tables, index: int, dropped_index: int, dropped_at_us: int) -> bool:
     """Return whether the flow of branch `dropped_index` may have moved to branch `index`, which `_is_idle`."""
     if _has_dropped_later(tables, index, dropped_at_us):
@@ -212,7 +222,8 @@ def _trace_drop(tables: Tables, index: int, bus_index: int, as_of_us: int) -> in
             if other // 2 == index // 2:
                 continue
             closed_at_us = _get_closing_time(ends, other, as_of_us)
-            closed_at_us *= not (is_doubted and is_inferred_open and closed_at_us > dropped_at_us + EVENT_SPREAD_US)
+            if is_doubted and _has_closed_later(tables, other // 2, dropped_at_us, closed_at_us, scan_delay_us):
+                closed_at_us = 0
             if is_doubted and _has_opened_later(ends, other // 2, dropped_at_us, scan_delay_us):
                 flags |= _REACHES_LATER_OPENING
                 flags &= ~(TIE_REACHES_NO_FLOW * _may_have_taken_flow(tables, other // 2, index // 2, dropped_at_us))
@@ -313,14 +324,19 @@ def _may_be_stuck(tables: Tables, index: int, as_of_us: int) -> bool:
 def _track_voltage_conflict(tables: Tables, index: int, as_of_us: int) -> None:
     """Remember that a search doubts end `index` for a voltage of 0, which it has no reason to once both buses are dead.
 
-    The conflict must outlast the status scans that could explain it.
+    The conflict must outlast the status scans that could explain it, or later readings of both voltages must show it.
     """
     end, has_zero_voltage, has_live_bus = tables.ends[index], False, False
+    read_until_us = as_of_us
     for bus_index in (end.bus, end.far_bus):
         voltage = tables.facts[2 * bus_index + 1]
+        read_until_us = min(read_until_us, get_reading_time(tables, 2 * widen_integer(bus_index) + 1))
         is_zero = voltage.time_us > 0 and voltage.value < MIN_VOLTAGE_PU
         has_zero_voltage |= is_zero
         has_live_bus |= not is_zero and tables.buses[bus_index].energization == LIVE
+    if end.tie_slot >= 0:  # The other area's voltage may be either.
+        has_live_bus |= has_zero_voltage and tables.buses[end.far_bus].energization != DEAD
+        has_zero_voltage = end.may_isolate_dead_bus or end.report == tables.ends[index ^ 1].report == CLOSED
     if not has_zero_voltage or _has_operated(tables, index) or tables.ends[index ^ 1].report == OPEN:
         end.voltage_conflict_since_us, end.may_isolate_dead_bus = 0, False
     elif not has_live_bus:
@@ -330,6 +346,7 @@ def _track_voltage_conflict(tables: Tables, index: int, as_of_us: int) -> None:
     else:
         end.voltage_conflict_since_us = end.voltage_conflict_since_us or as_of_us
         end.may_isolate_dead_bus |= as_of_us - end.voltage_conflict_since_us > MAX_READING_AGE_US
+        end.may_isolate_dead_bus |= read_until_us - end.voltage_conflict_since_us > EVENT_SPREAD_US
 
 
 @compile_helper

@@ -30,7 +30,7 @@ from gridtwin.model.frame import QuantityFlag
 
 MAX_TOLERATED_SHARE = 0.5
 """Of the interrupted flow. A larger change of the supply is nearer to a reclosed branch than to an open one."""
-_ZERO = int(QuantityFlag.ZERO)
+_ZERO, _SCANNED = int(QuantityFlag.ZERO), int(QuantityFlag.SCANNED)
 
 
 @compile_helper
@@ -45,7 +45,12 @@ def _has_nonzero_reading(tables: Tables, row_index: int) -> bool:
 
 
 @compile_helper
-def _get_balance_row(tables: Tables, bus_index: int, position: int, as_of_us: int) -> tuple[int, int]:
+def _get_far_row(tables: Tables, row_index: int) -> int:
+    return 2 * (tables.flow_start + ((row_index // 2 - tables.flow_start) ^ 1))
+
+
+@compile_helper
+def _get_balance_row(tables: Tables, bus_index: int, position: int, since_us: int, as_of_us: int) -> tuple[int, int]:
     """Return a P row of the balance of `bus_index`, and its sign, which is 0 without a reading.
 
     `position` indexes `incident_ends`. The bus's `incident_stop` stands for its injection.
@@ -57,42 +62,64 @@ def _get_balance_row(tables: Tables, bus_index: int, position: int, as_of_us: in
         for side in range(2):
             row_index = 2 * (tables.flow_start + (widen_integer(tables.incident_ends[position]) ^ side))
             fact = tables.facts[row_index]
-            if tables.history[row_index].gateway >= 0 and (fact.is_present or as_of_us - fact.time_us < max_absence_us):
+            # A dead meter at the other end may have missed a step after `since_us`.
+            is_needed = fact.step_start_us > since_us and fact.flags & _ZERO == 0
+            is_needed &= _is_exact_zero(tables.facts[_get_far_row(tables, row_index)])
+            is_recent = as_of_us - fact.time_us < (STEP_MEMORY_US if is_needed else max_absence_us)
+            if tables.history[row_index].gateway >= 0 and (fact.is_present or is_recent):
                 return row_index, 1 - 2 * side
     return 0, 0
 
 
 @compile_helper
-def _add_balance_steps(tables: Tables, index: int, since_us: int, as_of_us: int) -> tuple[int, float, float]:
+def _is_far_meter_constant(tables: Tables, row_index: int, since_us: int, until_us: int) -> bool:
+    """Return whether the meter at the other end of the flow `row_index` rules out a step between the two times."""
+    if row_index < 2 * tables.flow_start:
+        return False
+    far_row = _get_far_row(tables, row_index)
+    is_constant = tables.facts[far_row].flags & _SCANNED == 0 and tables.facts[far_row].step_time_us < since_us
+    return bool(is_constant and _has_nonzero_reading(tables, far_row) and get_reading_time(tables, far_row) > until_us)
+
+
+@compile_helper
+def _add_balance_steps(tables: Tables, index: int, since_us: int, as_of_us: int) -> tuple[int, float, float, bool]:
     """Add to the `supply_change` of end `index` the steps at its bus that began after `since_us`.
 
     A step counts once every row has a later reading, so that a flow through the bus cancels out. Return the longest
-    duration of an added step, or -1 without any; the variance of the balance; and the sum of the pending steps.
+    duration of an added step, or -1 without any; the variance of the balance; the sum of the pending steps; and whether
+    an added step may be a change of the bus's load after the revocation.
     """
     end, bus_index = tables.ends[index], widen_integer(tables.ends[index].bus)
     bus, read_until_us, until_us, variance, duration_us = tables.buses[bus_index], as_of_us, since_us, 0.0, -1
-    is_live, pending_change = False, 0.0
+    is_live, pending_change, row_count, is_new_change = False, 0.0, 0, False
     for position in range(bus.incident_start, bus.incident_stop + 1):
-        row_index, sign = _get_balance_row(tables, bus_index, position, as_of_us)
+        row_index, sign = _get_balance_row(tables, bus_index, position, since_us, as_of_us)
         if sign != 0:
             read_until_us = min(read_until_us, get_reading_time(tables, row_index))
             variance += tables.facts[row_index].variance * _has_nonzero_reading(tables, row_index)
             is_live |= _has_nonzero_reading(tables, row_index)
+            row_count += _has_nonzero_reading(tables, row_index) or tables.facts[row_index].step_time_us > since_us
     for is_adding in (False, True):
         for position in range(bus.incident_start, bus.incident_stop + 1):
-            row_index, sign = _get_balance_row(tables, bus_index, position, as_of_us)
+            row_index, sign = _get_balance_row(tables, bus_index, position, since_us, as_of_us)
             for step in tables.steps[: len(tables.steps) * (sign != 0 and tables.facts[row_index].step_time_us > 0)]:
                 if step.row != row_index or not since_us < step.start_us <= step.end_us:
                     continue
+                # The step that de-energizes the bus says nothing about the branch, but the earlier ones do.
+                change = sign * step.change * (is_live or step.end_us < tables.facts[row_index].step_time_us)
                 if not is_adding and step.end_us + EVENT_SPREAD_US < read_until_us:
                     until_us = max(until_us, step.end_us + EVENT_SPREAD_US)
                 elif is_adding and step.start_us <= until_us:
-                    end.supply_change += sign * step.change * is_live
+                    end.supply_change += change
+                    start_us = step.start_us if tables.facts[row_index].flags & _SCANNED else step.end_us
+                    if row_count < 2 or start_us > end.revoked_at_us + EVENT_SPREAD_US:
+                        onset_us = end.revoked_at_us - MAX_CONFIRMATION_DELAY_US - 2 * (step.end_us - step.start_us)
+                        is_new_change |= not _is_far_meter_constant(tables, row_index, onset_us, since_us)
                     duration_us = max(duration_us, step.end_us - step.start_us)
                 elif is_adding:
-                    pending_change += sign * step.change * is_live
+                    pending_change += change
     end.supply_summed_until_us = until_us
-    return duration_us, variance, pending_change
+    return duration_us, variance, pending_change, is_new_change
 
 
 @compile_helper
@@ -100,7 +127,7 @@ def _test_supply_change(tables: Tables, index: int, opened_at_us: int, verdict: 
     """Return the `verdict` of the opening at `opened_at_us` after the new steps at the bus of end `index`."""
     end, far_end = tables.ends[index], tables.ends[index ^ 1]
     since_us = max(widen_integer(end.supply_summed_until_us), opened_at_us + EVENT_SPREAD_US)
-    duration_us, variance, pending_change = _add_balance_steps(tables, index, since_us, as_of_us)
+    duration_us, variance, pending_change, is_new_change = _add_balance_steps(tables, index, since_us, as_of_us)
     # The upper limit also allows for the changes that are too small to count as steps.
     sigma, tolerance = math.sqrt(2 * variance), MAX_TOLERATED_SHARE * max(end.switched_flow, far_end.switched_flow)
     limit = min(max(tolerance, RIVAL_SIGMAS * sigma), REFUTATION_SIGMAS * sigma)
@@ -113,10 +140,10 @@ def _test_supply_change(tables: Tables, index: int, opened_at_us: int, verdict: 
         end.supply_change += end.opening_mismatch * (end.supply_summed_until_us - opened_at_us <= max_delay_us)
     end.opening_mismatch = 0.0
     if abs(end.supply_change) > limit:
-        end.revoked_at_us = end.supply_summed_until_us if verdict == CONFIRMED else end.revoked_at_us
+        end.revoked_at_us = as_of_us if verdict == CONFIRMED else end.revoked_at_us
         return REVOKED
     # Scans that fall between two events, or a meter's brief error, are compensated by the next readings.
-    is_transient = end.supply_summed_until_us - end.revoked_at_us <= max_delay_us
+    is_transient = end.supply_summed_until_us - end.revoked_at_us <= max_delay_us and not is_new_change
     end.supply_change, end.revoked_at_us = 0.0, 0
     return CONFIRMED if is_transient and far_end.revoked_at_us == 0 else verdict
 
@@ -169,7 +196,7 @@ def _resembles_failed_inputs(tables: Tables, quantity_map: RecordArray, gateway:
             is_zero = _is_exact_zero(tables.facts[target.row])
             count, zero_count = count + 1, zero_count + is_zero
             has_zero_voltage |= is_zero and target.row < 2 * tables.injection_start and target.row % 2 == 1
-    return has_zero_voltage and max(MIN_ZERO_SHARE * count, MIN_ZERO_COUNT) <= zero_count < count
+    return has_zero_voltage and max(MIN_ZERO_SHARE * count, MIN_ZERO_COUNT) <= zero_count
 
 
 @compile_entry
