@@ -8,17 +8,17 @@
 **Cause,** for the oscillation. The lag term ignores changes over 3 sensor sigmas, because sensors report those at once. Under an
 oscillation, some such reports are always in transit. The lines are [E9](bug-E9-errors-of-all-lines.md).
 
-**Fix.** A value whose large changes have recurred for 2.5 s gains their recent peak as a sigma, until they pause for 0.8 s (`measurements/lag.py`).
+**Attempt.** A value whose large changes had recurred for 2.5 s gained their recent peak as a sigma, until they paused for 0.8 s (`measurements/lag.py`).
 
 | Within three sigma, seed | 100 | 101 | 102 | 103 | 104 |
 |---|---|---|---|---|---|
-| Before | 95.2% | 98.7% | 98.5% | 83.8% | 90.0% |
+| Without | 95.2% | 98.7% | 98.5% | 83.8% | 90.0% |
 | A first attempt, without angles | 98.6% | 99.4% | 99.9% | 88.8% | 94.4% |
-| Now | 99.0% | 99.4% | 100% | 97.1% | 99.1% |
+| The second | 99.0% | 99.4% | 100% | 97.1% | 99.1% |
 
-**Left.** Nine angles of seed 103, and the first 2.5 s of an oscillation. The wide sigmas near a rejected sensor are the
+It was undone, because it made what-ifs wrong ([X71 and X72](bug-X71-X72-fluctuating-injections.md)).
+
+**Left.** The oscillation. The wide sigmas near a rejected sensor are the
 [protection levels](protection-levels.md), without which 18 of 260 instances had a lasting false value, for 3.
 
 **Tests.** `tests/estimation/test_sigma_coverage.py`; open: `tests/known_bugs/test_field_faults.py` and `test_strict_checks.py`.
-
-**Cost.** 12 bytes for each row. The coverage of seed 104 fell from 1.000 to 0.993.

@@ -13,7 +13,7 @@ from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.explanations import explainer
 from gridtwin.estimation.explanations.score import Scorer
 from gridtwin.estimation.local import estimate_frames
-from gridtwin.estimation.measurements.lag import FLUCTUATION_DTYPE, update_lag_variances
+from gridtwin.estimation.measurements.lag import update_lag_variances
 from gridtwin.estimation.parameters import WARM_ROUND_LIMIT
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.state import Label, Reason
@@ -212,7 +212,7 @@ def test_a_value_that_has_not_moved_gets_a_lag_term_from_the_movement_of_its_are
     flows = 2 * tables.flow_start + 2 * np.flatnonzero(tables.rows["weight"][2 * tables.flow_start :: 2][:100])
     tables.reading_age_s[0] = 0.5
     tables.estimates[flows[1:]] += 2 * tables.history["sensor_sigma"][flows[1:]]
-    update_lag_variances(tables, np.zeros(len(tables.rows), FLUCTUATION_DTYPE), 0.05, 5.0, 0.0, 0.0, 0.0)
+    update_lag_variances(tables, 0.05, 5.0, 0.0, 0.0, 0.0)
     assert tables.trends["lag_variance"][flows[0]] > 0.1 * tables.rows["variance"][flows[0]]
 
 

@@ -1,8 +1,7 @@
-"""Sigmas cover the errors that redundant sensors share: of all impedances, and of reports in transit."""
-
-import pytest
+"""Sigmas cover the errors that redundant sensors share, and keep a measured power distinct from zero."""
 
 from benchmarks.outside.cases import create_field, judge_states, replay_field
+from gridtwin.model.generation import OUTPUT_SIGMAS
 from tests.estimation.timeline import Timeline, create_ring_system
 
 
@@ -16,18 +15,14 @@ async def measure_three_sigma_fraction(fault, seeds):
     return sum(item["three_sigma_count"] for item in sums) / sum(item["published_value_count"] for item in sums)
 
 
-@pytest.mark.parametrize("fault", ["lines_10_percent", "oscillating_load"])
-async def test_99_percent_of_the_values_are_within_three_sigmas(fault):
-    assert await measure_three_sigma_fraction(fault, (100, 101)) >= 0.99
+async def test_99_percent_of_the_values_are_within_three_sigmas():
+    assert await measure_three_sigma_fraction("lines_10_percent", (100, 101)) >= 0.99
 
 
-def test_a_sigma_covers_recurring_steps_only_while_they_recur():
-    timeline, sigmas_mw = Timeline(create_ring_system()), []
-    bus = timeline.find_bus(5)
+def test_a_fluctuating_injection_stays_significant():
+    timeline = Timeline(create_ring_system())
     timeline.advance(2)
     for change_mw in [20, -20] * 4:
         timeline.change_load(5, change_mw)
-        sigmas_mw.append(timeline.advance(0.5).buses["sigma"][bus, 2])
-    assert max(sigmas_mw[:4]) < 2
-    assert sigmas_mw[-1] > 20 / 3
-    assert timeline.advance(1).buses["sigma"][bus, 2] < 2
+        cell = timeline.advance(0.5).buses[timeline.find_bus(5), 2]
+        assert abs(cell["value"]) > OUTPUT_SIGMAS * cell["sigma"]

@@ -68,6 +68,7 @@ async def test_bursts_of_noise_keep_the_coverage():
     assert "coverage" not in result.list_failures()
 
 
-@mark_open_bug("E21: the sigmas of a small grid's angles do not cover an oscillating load")
-async def test_99_percent_of_the_values_are_within_three_sigmas():
-    assert await measure_three_sigma_fraction("oscillating_load", [103]) >= 0.99
+@mark_open_bug("E21: sigmas do not cover an oscillating load")
+@pytest.mark.parametrize("seeds", [(100, 101), (103,)], ids=str)
+async def test_99_percent_of_the_values_are_within_three_sigmas(seeds):
+    assert await measure_three_sigma_fraction("oscillating_load", seeds) >= 0.99

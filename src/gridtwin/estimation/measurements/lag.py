@@ -10,7 +10,6 @@ import math
 
 import numpy as np
 
-from gridtwin.arrays import RecordArray
 from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_inline
 from gridtwin.estimation.measurements.readings import AVERAGE_TIME_S, REPORTED_CHANGE_SIGMAS, is_determined
 from gridtwin.estimation.network.layout import Tables
@@ -38,13 +37,6 @@ from gridtwin.estimation.parameters import (
     VOLATILITY_TIME_S,
 )
 from gridtwin.model.state import State
-
-FLUCTUATION_DTYPE = np.dtype([("remaining_s", "f4"), ("duration_s", "f4"), ("square", "f4")])
-"""A row's series of large changes: the time until it expires, its length so far, and its recent peak squared change."""
-MAX_CHANGE_INTERVAL_S = 0.8
-"""Derived: over twice the spread of one event's reports. A longer pause ends a series."""
-MIN_FLUCTUATION_S = 2.5
-"""Derived: one event's reports arrive within the longest flush interval and that spread."""
 
 
 def adopt_sigmas(tables: Tables, state: State, base_mva: float) -> None:
@@ -74,18 +66,6 @@ def _get_sensor_sigma(tables: Tables, index: int) -> float:
     )
 
 
-@compile_inline
-def _update_fluctuation(series: RecordArray, square: float, interval_s: float) -> None:
-    """Advance `series` by `interval_s`. `square` is that of a large change of the estimate, or 0 without one."""
-    if square > 0 and series["remaining_s"] > 0 and interval_s <= MAX_CHANGE_INTERVAL_S:
-        elapsed_s = MAX_CHANGE_INTERVAL_S - series["remaining_s"] + interval_s
-        series["duration_s"] += elapsed_s
-        series["square"] = max(square, series["square"] * math.exp(-elapsed_s / MAX_CHANGE_INTERVAL_S))
-    elif square > 0:
-        series["duration_s"], series["square"] = 0.0, square
-    series["remaining_s"] = MAX_CHANGE_INTERVAL_S if square > 0 else max(series["remaining_s"] - interval_s, 0.0)
-
-
 @compile_entry
 def measure_misfit(tables: Tables) -> float:
     """Return the readings' sum of squares for each degree of freedom, less the most that chance would give."""
@@ -101,13 +81,7 @@ def measure_misfit(tables: Tables) -> float:
 
 @compile_allocating
 def update_lag_variances(
-    tables: Tables,
-    fluctuations: RecordArray,
-    interval_s: float,
-    history_s: float,
-    rejected_share: float,
-    misfit: float,
-    silence_s: float,
+    tables: Tables, interval_s: float, history_s: float, rejected_share: float, misfit: float, silence_s: float
 ) -> None:
     """Add the current estimate to each row's trend, and set its `lag_variance`.
 
@@ -138,10 +112,6 @@ def update_lag_variances(
         deviation = trend.deviation + change if change**2 <= limit and is_determined(row) else 0.0
         if interval_s == 0:
             deviation = 0.0
-        if kind == 0:
-            change -= tables.buses[index // 2].island_rate * interval_s
-        is_large = change**2 > limit and is_determined(row) and interval_s > 0
-        _update_fluctuation(fluctuations[index], change**2 if is_large else 0.0, interval_s)
         gain = age_s * VOLATILITY_GAINS_PER_S[kind]
         if trend.adopted_variance > 0 and gain > 0:
             lag_variance = trend.adopted_variance / (1 + fault_factor) - row.variance
@@ -165,6 +135,3 @@ def update_lag_variances(
         if kind != 0:
             sigma = max(_get_sensor_sigma(tables, index), TYPICAL_VOLTAGE_SIGMA if group == 1 else tables.typical_sigma)
             trend.lag_variance = min(trend.lag_variance, (MAX_LAG_SIGMAS * sigma) ** 2)
-        # The reports of the next large change may be in transit at any time.
-        if fluctuations[index].remaining_s > 0 and fluctuations[index].duration_s >= MIN_FLUCTUATION_S:
-            trend.lag_variance += fluctuations[index].square

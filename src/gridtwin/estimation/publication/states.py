@@ -62,7 +62,6 @@ class StateBuilder:
     def clear_history(self) -> None:
         self._gateways = GatewayMonitor(self._flush_interval_s)
         self._rejections = np.zeros(0, REJECTION_DTYPE)
-        self._fluctuations = np.zeros(len(self._tables.rows), lag.FLUCTUATION_DTYPE)
         self._history_s, self._published_at_us, self._misfit, self._silence_s = 0.0, 0, 0.0, 0.0
 
     def adopt_state(self, state: State) -> None:
@@ -151,9 +150,7 @@ class StateBuilder:
         interval_s = interval_s if is_continued else 0.0
         self._misfit -= math.expm1(-interval_s / MISFIT_TIME_S) * (lag.measure_misfit(self._tables) - self._misfit)
         misfit, silence_s = self._misfit * is_live, self._silence_s * is_live
-        lag.update_lag_variances(
-            self._tables, self._fluctuations, interval_s, self._history_s, rejected_share, misfit, silence_s
-        )
+        lag.update_lag_variances(self._tables, interval_s, self._history_s, rejected_share, misfit, silence_s)
 
     def load_fault_kernels(self) -> None:
         state = create_unknown_state(*self.row_counts)
