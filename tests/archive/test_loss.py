@@ -16,7 +16,7 @@ from gridtwin.log import loss
 from gridtwin.log.catalog import MAX_TIME_US
 from gridtwin.log.cuts import encode_cut
 from gridtwin.log.entries import LOSS_MARKER_STREAM_ID, EntryId, StreamKind, create_stream_id
-from gridtwin.log.segment import BLOCK_BYTES
+from gridtwin.log.segment import BLOCK_BYTES, Deletion
 from gridtwin.model.times import get_system_time_us
 from gridtwin.runtime.config import LogConfig
 from gridtwin.telemetry.overrides import (
@@ -437,3 +437,25 @@ async def test_a_crew_report_that_is_salvaged_after_the_loss_of_its_withdrawal_i
         await cluster.wait_until_serving(*NAMES)
         for name in NAMES:
             assert await list_active_overrides(cluster, name) == [("breaker_position", 3)]
+
+
+async def test_a_restore_omits_an_override_whose_loss_release_0_3_0_accepted(tmp_path, peers, monkeypatch):
+    async with LogCluster(tmp_path / "original") as cluster:
+        await append_override(cluster, "breaker_position", 1, get_system_time_us() - 10**8, 10**10)
+        await end_segment(cluster)
+        backup, segments = await copy_log(cluster, tmp_path)
+        await damage_segment(cluster, 0)
+        with monkeypatch.context() as patch:  # A tombstone of 0.3.0 has no `newest_override_us`.
+            patch.setattr(
+                "gridtwin.log.segment_split.create_lost_tombstone",
+                lambda segment, _: segment.create_tombstone(Deletion.LOST),
+            )
+            await accept_loss(cluster, peers)
+        lost = await BackupRun(create_client_context(cluster), tmp_path, backup, print)._fetch_lost_overrides()
+    with contextlib.ExitStack() as stack:
+        paths = [tmp_path / "restored" / name for name in NAMES]
+        writer = _ShardWriter(backup, LogConfig(), 0, paths, get_system_time_us(), stack, lost[0])
+        for segment in segments:
+            writer.add_segment(segment, None)
+    async with LogCluster(tmp_path / "restored") as cluster:
+        assert await list_active_overrides(cluster, "b0") == []

@@ -340,7 +340,9 @@ class Catalog:
     def find_lost_override_tombstones(self) -> list[Segment]:
         """Return those of accepted losses that can stand for an override. It reads every row."""
         segments = self._select("retention_start_us IS NULL AND stream_id & 3 = ?", StreamKind.LIVE)
-        return [segment for segment in segments if segment.summarize().newest_override_us]
+        lost = [(segment, segment.summarize()) for segment in segments if segment.deletion == Deletion.LOST]
+        # Release 0.3.0 recorded neither field.
+        return [segment for segment, summary in lost if summary.newest_override_us or summary.reading_range is None]
 
     def find_newest_sealed_us(self) -> int | None:
         """It reads every row."""
