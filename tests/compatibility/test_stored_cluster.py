@@ -32,7 +32,7 @@ from tests.compatibility.write_cluster_fixture import LAYOUT
 from tests.polling import TIMEOUT_S
 from tests.rollout.support import run_command, save_model
 
-ARCHIVE_NAMES = ["cluster-0.1.0.tar.xz", "cluster-0.2.0.tar.xz", "cluster-0.3.0.tar.xz"]
+ARCHIVE_NAMES = ["cluster-0.1.0.tar.xz", "cluster-0.2.0.tar.xz", "cluster-0.3.0.tar.xz", "cluster-0.4.0.tar.xz"]
 
 
 def extract_archive(name, directory):
