@@ -11,3 +11,5 @@
 **Test.** `tests/estimation/test_ended_flows.py`.
 
 **Limit.** A tie still needs 5 s, because an area has no times of its neighbour's voltage readings (X57).
+
+**Cost.** If such a branch recloses unreported during the outage, it stays unknown after the restoration. One of 499 random scenarios newly does.

@@ -38,3 +38,17 @@ async def test_a_reading_without_a_step_that_only_older_scans_contradict_is_not_
 
 async def test_a_voltage_in_a_burst_of_noise_that_fits_as_a_tap_gives_no_false_value():
     assert (await replay_seed(200894, ANY_FAULTS)).durations_s["false_value"] < 0.5
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_reported_tap_change_keeps_a_biased_sensor_listed(seed):
+    omitted = [f"{part}{bus}" for part in "pq" for bus in LOADS]
+    timeline = Timeline(create_ring_system(scanned_buses=LOADS, omitted=omitted), seed)
+    timeline.filters["p5from"] = lambda value: value + 5.6
+    timeline.advance(0.5)
+    timeline.due_times_s[:] = np.random.default_rng(seed).uniform(0.5, 10, len(timeline.due_times_s))
+    assert timeline.list_rejected_sensors(timeline.advance(13)) == ["p5from"]
+    timeline.change_setting("tap", 1)
+    for _ in range(8):
+        timeline.due_times_s[timeline.sensor_ids == "p5from"] = 0
+        assert timeline.list_rejected_sensors(timeline.advance(1)) == ["p5from"]

@@ -96,9 +96,16 @@ class Conclusion:
 
 
 def conclude_search(
-    search: Search, own: Evidence, frozen: Explanation, find_openings: Callable[[BoolArray], Int64Array]
+    search: Search,
+    own: Evidence,
+    frozen: Explanation,
+    find_openings: Callable[[BoolArray], Int64Array],
+    was_rejected: BoolArray,
 ) -> Steps[Conclusion]:
-    """`own` is the evidence of the region's area, and only supplies the shapes. `frozen` is granted at any cost."""
+    """`own` is the evidence of the region's area, and only supplies the shapes. `frozen` is granted at any cost.
+
+    `was_rejected` is the `is_rejected` of the area's previous conclusion.
+    """
     yield from score_alternatives(search)
     hypotheses, region = search.hypotheses, search.scorer.region
     plausible, layout, source = search.list_plausible(), region.layout, region.own
@@ -113,7 +120,9 @@ def conclude_search(
     assumptions = hypotheses.create_assumptions(frozenset(h for h in shared if h.kind != Kind.REVERSED_GATEWAY))
     is_reversed = any(item.kind == Kind.REVERSED_GATEWAY for item in shared)
     lasting, obsolete, is_rejected = _divide_variances(search, plausible, shared)
-    is_rejected &= ~(yield from find_unconfirmed_faults(search, is_rejected))
+    is_newly_rejected = is_rejected.copy()
+    is_newly_rejected[source.elements] &= ~was_rejected[source.source_elements]
+    is_rejected &= ~(yield from find_unconfirmed_faults(search, is_newly_rejected))
     assumptions.added_variances[: len(lasting)] = np.maximum(lasting, obsolete)
     # An injection reading excludes the shunt, so it constrains the flows only as far as the shunt is known.
     shunts = {

@@ -397,7 +397,8 @@ class Explainer:
         yield from search.run(carried, self._log, as_of_us)
         frozen |= yield from self._freezes.find_frozen_gateways(search, as_of_us)
         find_openings = partial(self.hidden_openings.find_openings, search, as_of_us)
-        return (yield from conclude_search(search, own, frozen - search.best, find_openings))
+        was_rejected = self.conclusion.is_rejected if self.conclusion else np.zeros(own.readings.shape, np.bool_)
+        return (yield from conclude_search(search, own, frozen - search.best, find_openings, was_rejected))
 
     def advance_search(self, budget: Budget) -> bool:
         """Continue the search while the budget lasts. Return whether it has put a new conclusion into the tables."""
