@@ -28,7 +28,7 @@ from gridtwin.versions.reader import VersionReader, decode_area
 REVIEW_INTERVAL_S = 1.0
 MAX_PAUSE_S = 20.0
 PAUSE_FACTOR = 4
-"""Each pass is followed by a pause of this multiple of its duration, which leaves the node to its queries."""
+"""Each pass is followed by a pause of this multiple of its time in `_review_time`, for the node's queries."""
 MAX_TIMES_PER_PASS = 2
 """For each report and gateway, newest first, so that one replay does not delay the review of other reports."""
 
@@ -47,14 +47,17 @@ class LateFlowReviewer:
         self._queries = TelemetryQueries(context.system, shards)
         self._reviewed: dict[int, dict[Override, _Batches]] = {}
         """By shard and crew report, for each gateway with a sensor on the report's branch."""
+        self._review_duration_s = 0.0
+        """The sum for all shards in this pass. It excludes the waits for an unavailable shard and for a version."""
 
     async def run(self) -> None:
         while True:
-            start_s = time.monotonic()
+            start_s, self._review_duration_s = time.monotonic(), 0.0
             if self._queries.catalog.system is not self._context.system:
                 self._queries, self._reviewed = TelemetryQueries(self._context.system, self._shards), {}
             await asyncio.gather(*map(self._review_shard, range(self._shards.shard_count)))
-            await asyncio.sleep(max(REVIEW_INTERVAL_S, min(PAUSE_FACTOR * (time.monotonic() - start_s), MAX_PAUSE_S)))
+            duration_s = min(self._review_duration_s, time.monotonic() - start_s)
+            await asyncio.sleep(max(REVIEW_INTERVAL_S, min(PAUSE_FACTOR * duration_s, MAX_PAUSE_S)))
 
     async def _review_shard(self, shard: int) -> None:
         system, known = self._queries.catalog.system, self._reviewed.get(shard, {})
@@ -123,7 +126,11 @@ class LateFlowReviewer:
             if reason != Reason.OVERRIDE or not gateway_record.has_frame:
                 continue
             for time_us in sorted(times_us, reverse=True)[:MAX_TIMES_PER_PASS]:
-                await self._review_time(system, head, breaker, gateway, time_us, contradictions)
+                start_s = time.monotonic()
+                try:
+                    await self._review_time(system, head, breaker, gateway, time_us, contradictions)
+                finally:
+                    self._review_duration_s += time.monotonic() - start_s
                 reviewed[gateway].update(item for item in pending if item[0] == time_us)
 
     async def _review_time(
