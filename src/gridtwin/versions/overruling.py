@@ -44,6 +44,8 @@ class Contradiction(NamedTuple):
     """True for a status reading that is no longer fresh, and that a restarted log node may therefore omit."""
     is_refuted: bool = False
     """True for a status change after which the flows still have the reported position."""
+    is_status_change: bool = False
+    """True if `is_final` rests only on a status change."""
 
 
 def find_contradictions(
@@ -65,7 +67,7 @@ def find_contradictions(
         if includes_statuses and evidence["evidence"] == Evidence.CONFLICT:  # A status reading differs from the report.
             is_expired = bool(evidence["evidence_age_us"] > MAX_READING_AGE_US)
             if evidence["change_age_us"] < NO_AGE_US:
-                yield Contradiction(*subject, int(evidence["change_age_us"]), True, is_expired)
+                yield Contradiction(*subject, int(evidence["change_age_us"]), True, is_expired, is_status_change=True)
             yield Contradiction(*subject, int(evidence["evidence_age_us"]), False, is_expired)
 
 
@@ -89,6 +91,8 @@ class Overruler:
         self._store: OverrideStore | None = None
         """For `_model_hash`. Its creation takes time in proportion to the sensor count."""
         self._tasks: dict[tuple[bytes, Position, bool, bool], asyncio.Task[None]] = {}
+        self._pending_confirmations: dict[asyncio.Task[None], tuple[bytes, Position, int]] = {}
+        """The sensor ID, position and time that each running task logs as confirmed. Frames may still lack it."""
 
     def review_states(
         self, system: System, as_of_us: int, frames: Mapping[int, Frame | None], states: Mapping[int, State]
@@ -106,7 +110,8 @@ class Overruler:
                     item.is_final,
                     item.is_refuted,
                 )
-                newest[key] = min(newest.get(key, item), item)
+                if not (item.is_status_change and self._is_confirmed(*key[:2], as_of_us - item.evidence_age_us)):
+                    newest[key] = min(newest.get(key, item), item)
         expired_tasks = []
         for key, item in newest.items():
             if key not in self._tasks or self._tasks[key].done():
@@ -114,7 +119,14 @@ class Overruler:
                 self._tasks[key] = asyncio.create_task(mark_report(self._store, item, as_of_us))
                 if item.is_expired:
                     expired_tasks.append(self._tasks[key])
+                if item.is_refuted:
+                    self._pending_confirmations[self._tasks[key]] = *key[:2], as_of_us - item.evidence_age_us
+                    self._tasks[key].add_done_callback(self._pending_confirmations.pop)
         return expired_tasks
+
+    def _is_confirmed(self, sensor_id: bytes, position: Position, min_time_us: int) -> bool:
+        confirmations = self._pending_confirmations.values()
+        return any(item[:2] == (sensor_id, position) and item[2] >= min_time_us for item in confirmations)
 
 
 async def _confirm_report(store: OverrideStore, report: Override, time_us: int) -> None:
