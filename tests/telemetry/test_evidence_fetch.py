@@ -19,8 +19,8 @@ async def test_a_fetch_waits_for_a_slow_local_disk(tmp_path, monkeypatch):
         write_entries = replica.store.write_entries
         monkeypatch.setattr(replica.store, "write_entries", lambda entries: can_write.wait() and write_entries(entries))
         shards = MagicMock(shard_count=1, call=AsyncMock(return_value=[report]))
-        fetcher = moved_reports.EvidenceFetcher(replica, shards, MagicMock(newest_gateway_keys={}), table)
-        fetcher._old_areas = {0: 0}
+        fetcher = moved_reports.EvidenceFetcher(replica, shards, [], table)
+        fetcher._requests = {0: moved_reports.ReportEvidenceRequest("", 0)}
 
         async def count_delivered_entries():
             await fetcher.fetch_evidence([report])

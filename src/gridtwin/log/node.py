@@ -34,6 +34,7 @@ async def run_node(context: NodeContext) -> None:
         ingest_server = IngestServer(
             context, replica, lambda: context.models.may_be_behind, frame_service.get_stored_until_us
         )
+        await frame_service.load_progress()
         async with context.models.attach(frame_service.models, ingest_server.models), asyncio.TaskGroup() as group:
             group.create_task(frame_service.run())
             group.create_task(ingest_server.run())

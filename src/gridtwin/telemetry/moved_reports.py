@@ -10,7 +10,7 @@ from gridtwin.errors import GridtwinError
 from gridtwin.log.client import ShardClient
 from gridtwin.log.cuts import encode_cut
 from gridtwin.log.replica import Replica
-from gridtwin.model.catalog import PointCatalog
+from gridtwin.telemetry.fetch_progress import SourceModel
 from gridtwin.telemetry.messages import ReportEvidenceRequest
 from gridtwin.telemetry.override_keys import find_moved_row
 from gridtwin.telemetry.overrides import Override
@@ -26,16 +26,20 @@ MAX_ACTIVATION_SKEW_S = 2.0
 class EvidenceFetcher:
     """For a new table, until just after its activation. Afterwards, the old shard forwards the evidence."""
 
-    def __init__(self, replica: Replica, shards: ShardClient, previous: PointCatalog, table: TelemetryTable) -> None:
-        self._replica, self._shards = replica, shards
-        self._previous_hash, self._table = previous.system.content_hash, table
+    def __init__(
+        self, replica: Replica, shards: ShardClient, sources: Sequence[SourceModel], table: TelemetryTable
+    ) -> None:
+        self._replica, self._shards, self._table = replica, shards, table
+        self._requests: dict[int, ReportEvidenceRequest] = {}
+        """By the row of each gateway that has moved since one of `sources`, for its last move."""
+        self._end_us: dict[int, int] = {}
         catalog = table.layout.catalog
-        self._old_areas = {
-            int(catalog.gateway_index[new_key]): int(previous.gateways.area[key])
-            for name, key in previous.newest_gateway_keys.items()
-            if (new_key := catalog.newest_gateway_keys.get(name, key)) != key
-        }
-        """By the row of each gateway that moves."""
+        for source in sources:
+            for key, name in enumerate(catalog.gateways.id[: source.gateway_key_count].tolist()):
+                if (new_key := catalog.newest_gateway_keys[name.decode()]) >= source.gateway_key_count:
+                    row = int(catalog.gateway_index[new_key])
+                    self._requests[row] = ReportEvidenceRequest(source.model_hash, int(catalog.gateways.area[key]))
+                    self._end_us[row] = source.end_us
         self._appended: set[Override] = set()
         self.blocks_frames = True
         """Whether each frame needs `fetch_evidence`, because `complete_evidence` has no result yet."""
@@ -45,20 +49,21 @@ class EvidenceFetcher:
         layout = self._table.layout
         return [
             item
-            for item in (self._table.overrides.select_active(as_of_us) if self._old_areas else ())
-            if (gateway := int(layout.sensor_gateway[item.sensor_index])) in self._old_areas
+            for item in (self._table.overrides.select_active(as_of_us) if self._requests else ())
+            if (gateway := int(layout.sensor_gateway[item.sensor_index])) in self._requests
             if item.position and not item.overruled_at_us and layout.gateway_area[gateway] in areas
+            if item.created_at_us <= self._end_us[gateway]
         ]
 
-    def _get_old_area(self, report: Override) -> int:
-        return self._old_areas[int(self._table.layout.sensor_gateway[report.sensor_index])]
+    def _get_request(self, report: Override) -> ReportEvidenceRequest:
+        return self._requests[int(self._table.layout.sensor_gateway[report.sensor_index])]
 
     async def complete_evidence(self, reports: list[Override]) -> None:
-        """Call this at the activation. Each of `reports` is withheld while the last fetch for it has failed."""
+        """Call this after the activation. Each of `reports` is withheld while the last fetch for it has failed."""
         deadline_s, withheld = time.monotonic() + MAX_ACTIVATION_SKEW_S, self._table.crew_reports.withheld
 
-        async def poll_area(area: int) -> None:
-            selected = [item for item in reports if self._get_old_area(item) == area]
+        async def poll_area(request: ReportEvidenceRequest) -> None:
+            selected = [item for item in reports if self._get_request(item) == request]
             identities, is_complete = {(item.sensor_index, item.created_at_us) for item in selected}, False
             while not is_complete:
                 start_s = time.monotonic()
@@ -68,18 +73,18 @@ class EvidenceFetcher:
                     is_complete = start_s >= deadline_s
                 except GridtwinError:
                     withheld.update(identities)
-                unpolled_areas.discard(area)
-                self.blocks_frames = bool(unpolled_areas)
+                unpolled_requests.discard(request)
+                self.blocks_frames = bool(unpolled_requests)
                 await asyncio.sleep(FETCH_INTERVAL_S)
 
-        unpolled_areas = set(map(self._get_old_area, reports))
-        await asyncio.gather(*map(poll_area, unpolled_areas))
+        unpolled_requests = set(map(self._get_request, reports))
+        await asyncio.gather(*map(poll_area, unpolled_requests))
 
     async def fetch_evidence(self, reports: list[Override]) -> None:
         """Return once the log and the table have it. Raise UnavailableError if an old shard does not answer."""
         layout, records = self._table.layout, list[Override]()
-        for old_area in set(map(self._get_old_area, reports)):
-            shard, request = old_area % self._shards.shard_count, ReportEvidenceRequest(self._previous_hash, old_area)
+        for request in set(map(self._get_request, reports)):
+            shard = request.area % self._shards.shard_count
             records += await self._shards.call(shard, request, list[Override], FETCH_TIMEOUT_S, hedge_delay_s=0.1)
         # The copy of any other report could revive it, if this change is abandoned and the report is withdrawn.
         identities, copies = {(item.sensor_index, item.created_at_us) for item in reports}, set()

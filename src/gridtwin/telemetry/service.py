@@ -23,6 +23,7 @@ from gridtwin.runtime.context import NodeContext
 from gridtwin.telemetry import messages
 from gridtwin.telemetry.arrivals import ArrivalMeter
 from gridtwin.telemetry.columns import encode_columns, get_array_bytes
+from gridtwin.telemetry.fetch_progress import FetchProgress
 from gridtwin.telemetry.layout import TableLayout
 from gridtwin.telemetry.live_table import LiveTable
 from gridtwin.telemetry.moved_reports import EvidenceFetcher
@@ -96,6 +97,7 @@ class FrameService:
         self._queries: TelemetryQueries | None = None
         self._forward_tasks: set[asyncio.Task[None]] = set()
         self._fetch_task: asyncio.Task[None] | None = None
+        self._fetch_progress = FetchProgress(table.layout.catalog)
         self.cancelled_forwarding_count = 0
         self.has_forwarded: Callable[[], bool] = lambda: False
         """Whether the forwarding for every activation so far is durable."""
@@ -120,6 +122,9 @@ class FrameService:
     @cached_property
     def _shards(self) -> ShardClient:
         return ShardClient(self._context)
+
+    async def load_progress(self) -> None:
+        await self._fetch_progress.load_progress(self._context.data_directory, self._context.models.active_since_us)
 
     async def run(self) -> None:
         server = self._context.server
@@ -198,19 +203,35 @@ class FrameService:
         except BaseException:
             self._release_table(table)
             raise
-        if table.table is not None:
-            self._fetchers[table] = EvidenceFetcher(self._replica, self._shards, active.layout.catalog, table.table)
+        self._create_fetcher(table)
         return table
+
+    def _create_fetcher(self, live: LiveTable) -> None:
+        if live.table is not None:
+            self._fetchers[live] = EvidenceFetcher(self._replica, self._shards, self._fetch_progress.models, live.table)
+
+    def _start_fetch(self, live: LiveTable) -> None:
+        if self._fetch_task is not None:
+            self._fetch_task.cancel()
+        if (fetcher := self._fetchers.get(live)) is not None:
+            self._fetch_task = asyncio.create_task(self._complete_evidence(live, fetcher))
+
+    async def _complete_evidence(self, live: LiveTable, fetcher: EvidenceFetcher) -> None:
+        while True:
+            try:
+                await self._replica.wait_until_complete(COMPLETENESS_TIMEOUT_S)  # The table may lack a report.
+                break
+            except UnavailableError:
+                await asyncio.sleep(ADVANCE_INTERVAL_S)
+        await fetcher.complete_evidence(fetcher.select_reports(self._areas, self._context.clock.get_time_us()))
+        self._fetchers.pop(live, None)
+        await self._fetch_progress.record_completion()
 
     def _activate_table(self, live: LiveTable) -> None:
         previous, self._active_table = self._active_table, live
         self._queries = None
-        if self._fetch_task is not None:
-            self._fetch_task.cancel()
-        if (fetcher := self._fetchers.get(live)) is not None:
-            reports = fetcher.select_reports(self._areas, self._context.clock.get_time_us())
-            self._fetch_task = asyncio.create_task(fetcher.complete_evidence(reports))
-            self._fetch_task.add_done_callback(lambda _: self._fetchers.pop(live, None))
+        self._fetch_progress.record_activation(live.layout.catalog, self._context.clock.get_time_us())
+        self._start_fetch(live)
         old, new = previous.layout.catalog, live.layout.catalog
         has_moved = has_gateway_left(old, new, self._areas)
         if previous.table is not None and has_moved and previous.table.overrides.select_unexpired(0):
@@ -245,6 +266,10 @@ class FrameService:
         for table in list(self.models.values.values()):
             self._record_omission()
             await self._rebuild_table(table)
+            if table in self._fetchers or (table is self.models.active and len(self._fetch_progress.models) > 1):
+                self._create_fetcher(table)
+                if table is self.models.active:
+                    self._start_fetch(table)
 
     async def _rebuild_table(self, table: LiveTable) -> None:
         await table.rebuild(
