@@ -6,7 +6,7 @@ import json
 import numpy as np
 import pytest
 
-from gridtwin.model.sensors import Quality, SensorKind
+from gridtwin.model.sensors import MAX_READING_AGE_US, Quality, SensorKind
 from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol.batch import create_batches
 from gridtwin.verification.model_edits import EditedModel
@@ -15,7 +15,7 @@ from tests.history.support import send_readings
 from tests.polling import TIMEOUT_S
 from tests.rollout.support import run_command, save_model, wait_until
 from tests.rollout.test_moved_gateways import cluster, list_sensor_rows
-from tests.telemetry.support import CLOSED, OPEN
+from tests.telemetry.support import CLOSED, OPEN, create_payload, get_gateway, get_time_us
 from tests.telemetry.test_crew_report_invariant import shard
 from tests.telemetry.test_evidence import create_override
 from tests.telemetry.test_overruling import report_loaded_breaker_open, send_analog_readings, site
@@ -129,3 +129,26 @@ async def test_the_late_end_of_chatter_does_not_settle_a_dispute(shard, trigger,
     shard.add_reading(("cb-second", 6.8, CLOSED))
     shard.add_reading(("cb-second", 6.9, OPEN))
     assert await shard.publish_versions(3) == (False, False)
+
+
+@pytest.mark.parametrize("arrival_s", [15, 18, 60])
+async def test_every_expired_reading_of_a_long_batch_is_fresh_at_a_listed_time(shard, arrival_s):
+    await shard.publish_versions(arrival_s)
+    shard.live.table.add_entry(create_payload("gw-a", [("v", time_s, 1.0) for time_s in range(16)]))
+    listed_us = shard.live.table.arrays.late_batches[get_gateway("gw-a"), :, 0]
+    for time_us in map(get_time_us, range(min(16, arrival_s - 5))):
+        assert any(0 <= item - time_us < MAX_READING_AGE_US for item in listed_us)
+
+
+@pytest.mark.parametrize("trigger", [None, "move_gateways", "restart_node"])
+@pytest.mark.parametrize("defect", ["future", "flag", "intermediate"])
+@pytest.mark.parametrize(("first", "resent"), [(CLOSED, OPEN), (OPEN, CLOSED)])
+async def test_a_good_copy_of_a_void_status_changes_no_report(shard, trigger, defect, first, resent):
+    shard.add_reading(("cb-second", 1, first))
+    await shard.publish_versions(2 if defect == "future" else 5)
+    shard.add_reading(("cb-second", 5, 0 if defect == "intermediate" else resent, int(defect == "flag")))
+    assert await shard.publish_versions(45) == (first == OPEN, False)
+    if trigger:
+        getattr(shard, trigger)()
+    shard.add_reading(("cb-second", 5, resent))
+    assert await shard.publish_versions(3) == (first == OPEN, False)

@@ -41,3 +41,17 @@ async def test_a_confirmation_counts_while_it_is_being_logged(shard, has_later_c
         add_contact_change(shard, 6)
     review_version(shard, overruler, 6, has_flows=False)
     assert await is_overruled(shard, overruler) == has_later_change
+
+
+async def test_a_restart_does_not_turn_a_refuted_change_into_an_operation(shard):
+    shard.add_reading(("cb-second", 1, OPEN))
+    await shard.publish_versions(15)  # The position is logged after 11 s.
+    shard.add_reading(("cb-second", 15, CLOSED))
+    review_version(shard, overruler := Overruler(lambda _: shard), 17, has_flows=True)
+    assert not await is_overruled(shard, overruler)
+    shard.time_s = 17
+    for time_s in range(17, 70):
+        shard.add_reading(("cb-second", time_s, CLOSED))
+        await shard.publish_version()
+    shard.restart_node()
+    assert await shard.publish_versions(3) == (False, False)

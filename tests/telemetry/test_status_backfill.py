@@ -2,7 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -12,7 +12,7 @@ from gridtwin.log.entries import StreamKind
 from gridtwin.model.frame import Evidence
 from gridtwin.telemetry.columns import decode_columns, split_frames
 from gridtwin.telemetry.initial_statuses import log_initial_statuses
-from gridtwin.telemetry.messages import FramesRequest
+from gridtwin.telemetry.messages import FramesRequest, ReportEvidenceRequest
 from gridtwin.telemetry.overrides import MAX_OVERRIDE_DURATION_US, Override, encode_override
 from gridtwin.telemetry.service import FrameService
 from tests.log.harness import LogCluster, retry_call, wait_until
@@ -113,3 +113,14 @@ async def test_a_replica_reads_nothing_if_versions_have_continued(shard, monkeyp
     monkeypatch.setattr(shard.replica, "scan_entries", scan_entries := Mock(side_effect=UnavailableError("unreadable")))
     assert await fetch_evidence(service, previous_cut) == Evidence.OVERRIDE
     scan_entries.assert_not_called()
+
+
+async def test_a_replica_that_has_served_no_frame_provides_evidence_that_a_version_has_evaluated(shard):
+    previous_cut, service = await shard.append_reading("v-far", 0, 1.0), await shard.start_service()
+    await wait_until(lambda: service._backfill._recent_counts)
+    request = ReportEvidenceRequest(create_system().content_hash, 1)
+    service.fetch_evaluated_counts = AsyncMock(return_value={})
+    with pytest.raises(UnavailableError):
+        await service._list_report_evidence(request)
+    service.fetch_evaluated_counts.return_value = shard.replica.resolve_cut(previous_cut)
+    assert await service._list_report_evidence(request) == []

@@ -18,6 +18,7 @@ from gridtwin.protocol.batch import MAX_CLOCK_LEAD_US
 from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.files import read_checked_json, write_checked_json
 from gridtwin.telemetry.layout import STATUS_LOOKBACK_US, TableLayout
+from gridtwin.telemetry.messages import ReportEvidenceRequest
 from gridtwin.telemetry.override_keys import has_gateway_left
 from gridtwin.telemetry.overrides import Override
 from gridtwin.telemetry.service import COMPLETENESS_TIMEOUT_S, FrameService
@@ -50,6 +51,7 @@ class MoveRecovery:
         self._cancelled_count = 0
         """The `cancelled_forwarding_count` that `_started_at_us` accounts for."""
         frames.has_forwarded = lambda: self._forwarded_us == context.models.active_since_us
+        frames.fetch_evaluated_counts = self._fetch_evaluated_counts
 
     async def load_progress(self) -> None:
         """A node without the file repeats the newest moves, whose forwarding a restored backup may lack."""
@@ -110,11 +112,22 @@ class MoveRecovery:
         while self._ingest.is_forwarding or self._frames.is_forwarding:
             await asyncio.sleep(POLL_INTERVAL_S)
 
+    def _intersect_area_cuts(self, manifest: Manifest | None, areas: list[int]) -> dict[int, int]:
+        area_cuts = (item for part in (manifest.parts if manifest else ()) for item in part.get_area_cuts().items())
+        return intersect_cuts(self._replica, [item for area, item in area_cuts if area in areas])
+
+    async def _fetch_evaluated_counts(self, request: ReportEvidenceRequest) -> dict[int, int]:
+        reader = VersionReader(self._context, BlobStore(self._shards))
+        manifest: Manifest | None = await reader.get_head()
+        if manifest and manifest.activation and manifest.model_hash != request.model_hash:
+            manifest = await reader.find_version_as_of(manifest.activation.first_as_of_us - 1, manifest)
+        if manifest is None or manifest.model_hash != request.model_hash:
+            return {}
+        return self._intersect_area_cuts(manifest, [request.area])
+
     async def _repeat_forwarding(self, reader: VersionReader, head: Manifest, activation_us: int) -> None:
         cut = await self._replica.wait_until_complete(COMPLETENESS_TIMEOUT_S)
-        base = await reader.find_version_as_of(activation_us - 1, head)
-        area_cuts = (item for part in (base.parts if base else ()) for item in part.get_area_cuts().items())
-        base_counts = intersect_cuts(self._replica, [item for area, item in area_cuts if area in self._areas])
+        base_counts = self._intersect_area_cuts(await reader.find_version_as_of(activation_us - 1, head), self._areas)
         if activation_us > self._started_at_us and self._frames.has_evaluated_omissions(base_counts):
             return  # This process has forwarded from a complete table.
         previous = PointCatalog(await reader.load_model(head, activation_us - 1))

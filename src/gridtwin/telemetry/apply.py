@@ -37,6 +37,8 @@ PENDING_DTYPE = np.dtype(
 
 _PREFETCH_BATCH_COUNT = 2
 _PREFETCH_BYTES = 768
+_LATE_STEP_US = MAX_READING_AGE_US - (1 << LATE_BATCH_SHIFT)
+"""Each reading of a late batch is then fresh at a recorded time, also after a later time has replaced that one."""
 _ZERO = np.uint64(0)
 _FUTURE = int(Quality.FUTURE)
 _OPEN = int(Position.OPEN)
@@ -265,7 +267,9 @@ def add_payload(
                 if header["base_time_us"] < expired_us:
                     late_us = batch_time_us if batch_time_us < expired_us else header["base_time_us"]
                     times_us[gateway, 1] = max(times_us[gateway, 1], late_us)
-                    record_late_batch(table.late_batches[gateway], late_us)
+                    end_us = min(batch_time_us, expired_us)
+                    for step in range((end_us - header["base_time_us"]) // _LATE_STEP_US, -1, -1):
+                        record_late_batch(table.late_batches[gateway], end_us - step * _LATE_STEP_US)
                 if batch_time_us <= area_as_of_us[area]:
                     due_count = _apply_batch(table, payload, offset, 0, area_as_of_us[area], due_count)
                 else:

@@ -41,6 +41,7 @@ class _Statuses(NamedTuple):
     record_count: Int64Array
     needs_record: BoolArray
     buckets: RecordArray
+    void_time_us: Int64Array
 
     def compute_maxima(self, values: Int64Array | BoolArray) -> RecordArray:
         """Return the maximum of `values` for each report."""
@@ -59,6 +60,8 @@ class CrewReports:
         """For each status sensor, `times_us`, `record_count` and `is_unusable` of its newest LoggedStatus."""
         self._run_starts: Int64Array = np.zeros((len(self._logged), RUN_COUNT, 2), np.int64)
         """The `run_starts` of the same record, followed by zeros."""
+        self._void_time_us: Int64Array = np.zeros(len(self._logged), np.int64)
+        """The maximum of all LoggedStatus records."""
         self._pending: list[tuple[int, LoggedStatus]] = []
         """With their sensor indices, until their area's as-of time reaches their event time."""
         self.withheld: set[tuple[int, int]] = set()
@@ -80,7 +83,9 @@ class CrewReports:
             if max(item.times_us) > area_as_of_us[layout.gateway_area[layout.sensor_gateway[sensor]]]:
                 self._pending.append((sensor, item))
             else:
-                row, run_starts = (array[layout.status_index[sensor]] for array in (self._logged, self._run_starts))
+                index = layout.status_index[sensor]
+                row, run_starts = self._logged[index], self._run_starts[index]
+                self._void_time_us[index] = max(self._void_time_us[index], item.void_time_us)
                 padded = [*map(list, item.run_starts), *[[0, 0]] * RUN_COUNT][:RUN_COUNT]
                 row[:], run_starts[:] = max(
                     (row.tolist(), run_starts.tolist()),
@@ -99,8 +104,10 @@ class CrewReports:
         for row in np.flatnonzero(is_selected).tolist():
             sensor_id = self._layout.system.sensors.id[statuses.sensors[row]].decode()
             times_us, record_count = tuple(statuses.times_us[row].tolist()), int(statuses.record_count[row]) + 1
-            run_starts = list_run_starts(statuses.buckets[row])
-            record = LoggedStatus(sensor_id, times_us, record_count, bool(statuses.is_unusable[row]), run_starts)
+            is_unusable, run_starts = bool(statuses.is_unusable[row]), list_run_starts(statuses.buckets[row])
+            record = LoggedStatus(
+                sensor_id, times_us, record_count, is_unusable, run_starts, int(statuses.void_time_us[row])
+            )
             records.setdefault(int(statuses.reports["sensor_index"][row]), []).append(record)
         return [
             replace(item, statuses=tuple(records[item.sensor_index]))
@@ -186,6 +193,8 @@ class CrewReports:
         merge_statuses(self._arrays, sensors, times_us, self._run_starts[rows], buckets, is_unusable)
         is_logged = times_us.max(axis=1) == logged.max(axis=1)
         is_unusable |= is_logged & (logged[:, 4] > 0)
+        void_time_us = self._find_void_times(sensors, as_of_us)
+        is_unusable |= (void_time_us > 0) & (void_time_us == times_us.max(axis=1))
         agreed_us, differed_us = _split_times(times_us, reports)
         agreed_us *= agreed_us > reports["created_at_us"]
         is_newest = differed_us == times_us.max(axis=1)
@@ -195,10 +204,22 @@ class CrewReports:
         needs_record |= (differed_us > 0) & (_split_times(logged, reports)[1] <= min_time_us)
         needs_record |= is_logged & is_unusable & (logged[:, 4] == 0)
         needs_record &= newest_us <= as_of_us - LOGGING_AGE_US
+        has_new_void = (newest_us > 0) & (void_time_us > np.maximum(newest_us, self._void_time_us[rows]))
+        needs_record |= has_new_void & (void_time_us <= as_of_us - LOGGING_AGE_US) & (logged[:, 3] < MAX_RECORD_COUNT)
+        # With only the logged position before a refuted change, a rebuilt table would date it after its confirmation.
+        is_refuted = (differed_us > agreed_us) & (times_us[:, 0] <= reports["confirmed_at_us"])
+        needs_record |= is_refuted & (logged[:, 3] > 0) & (times_us[:, 0] > logged.max(axis=1))
         return _Statuses(
             *(start, reports, sensors, times_us, agreed_us * ~is_unusable, differed_us * ~is_unusable),
-            *(newest_us > 0, differed_us > 0, is_unusable, logged[:, 3], needs_record, buckets),
+            *(newest_us > 0, differed_us > 0, is_unusable, logged[:, 3], needs_record, buckets, void_time_us),
         )
+
+    def _find_void_times(self, sensors: Int64Array, as_of_us: int) -> Int64Array:
+        """Return `LoggedStatus.void_time_us` for each sensor."""
+        slots, marked_us = self._arrays.slots[sensors], self._arrays.marks[sensors]
+        is_void = (slots["stamp"] & 0xFF > 0) | ~np.isin(slots["value"], (Position.OPEN, Position.CLOSED))
+        own_us = np.maximum((slots["stamp"] >> 8) * is_void, (marked_us * (marked_us <= as_of_us)).max(axis=(1, 2)))
+        return np.asarray(np.maximum(own_us, self._void_time_us[self._layout.status_index[sensors]]))
 
     def _find_operations(self, statuses: _Statuses, is_differing: BoolArray) -> Int64Array:
         """Return, for each sensor, when it changed from the position of its report, or 0."""

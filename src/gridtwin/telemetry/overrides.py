@@ -55,6 +55,8 @@ class LoggedStatus(msgspec.Struct, frozen=True):
     """Whether the newest of the readings is chatter, or has a copy with a flag or another value."""
     run_starts: tuple[tuple[int, int], ...] = ()
     """From `list_run_starts`."""
+    void_time_us: int = 0
+    """The newest event time with a flagged or indeterminate reading. A good copy of that reading is unusable."""
 
 
 class Override(msgspec.Struct, frozen=True):

@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import Callable, Coroutine, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
 from functools import cached_property
 from typing import Any, TypeVar
 
@@ -101,6 +101,8 @@ class FrameService:
         self.cancelled_forwarding_count = 0
         self.has_forwarded: Callable[[], bool] = lambda: False
         """Whether the forwarding for every activation so far is durable."""
+        self.fetch_evaluated_counts: Callable[[messages.ReportEvidenceRequest], Awaitable[dict[int, int]]] | None = None
+        """Returns the area's cut in the last version with the request's model."""
         self._fetchers: dict[LiveTable, EvidenceFetcher] = {}
         self._tables = [table]
         """Those of `models`, and the one that is being prepared."""
@@ -410,12 +412,18 @@ class FrameService:
         await self._replica.wait_until_complete(COMPLETENESS_TIMEOUT_S)
         for live in self._tables:
             if (system := live.layout.system).content_hash == request.model_hash:
-                if live.table is None or not self._backfill.has_readings(live.table, request.area):
+                if not await self._has_statuses(live, request) or live.table is None:
                     raise UnavailableError(f"log node {self._context.node.name} is rebuilding its table")
                 return [convert_to_stored(system, item) for item in list_report_evidence(live.table, self._areas)]
         if not self.has_forwarded():
             raise UnavailableError(f"log node {self._context.node.name} has not forwarded its evidence yet")
         return []
+
+    async def _has_statuses(self, live: LiveTable, request: messages.ReportEvidenceRequest) -> bool:
+        if live.table is not None and self._backfill.has_readings(live.table, request.area):
+            return True
+        fetch_counts = self.fetch_evaluated_counts
+        return fetch_counts is not None and self.has_evaluated_omissions(await fetch_counts(request))
 
     def _require_current_selection(self, point_count: int | None) -> None:
         if point_count is not None and point_count < len(self.models.active.layout.catalog):

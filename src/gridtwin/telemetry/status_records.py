@@ -117,7 +117,10 @@ def list_earlier_key_copies(table: TelemetryTable, areas: Sequence[int], activat
     for copy in table.crew_reports.create_copies(areas, int(table.area_as_of_us.max())):
         # The old shard may forward the copy again, so an incremented `record_count` would keep growing.
         earlier = (item for item in copy.statuses or () if max(item.times_us) < activation_us)
-        if statuses := tuple(replace(item, record_count=1) for item in earlier):
+        if statuses := tuple(
+            replace(item, record_count=1, void_time_us=item.void_time_us * (item.void_time_us < activation_us))
+            for item in earlier
+        ):
             records.append(replace(copy, statuses=statuses))
     return {
         replace(record, sensor_index=key)
