@@ -13,3 +13,5 @@ readings are there.
 **Cost.** Up to twice as many probes.
 
 **Rejected.** Serving frames without the report while the archive is absent: their cuts would declare the unread statuses evaluated, and another replica would apply the report.
+
+**Open.** tests/known_bugs/test_crew_reports.py shows that wait.

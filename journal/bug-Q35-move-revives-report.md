@@ -38,4 +38,15 @@ An old replica refuses the fetch if its table may lack statuses, or if it has no
 
 **Test.** `test_a_move_without_the_old_shard_does_not_revive_a_report`.
 
-**Cost.** A correct report is withheld too, until the old shard is back. By reading, a restart of the new shard, or another model change, during that outage ends the withholding.
+**Cost.** A correct report is withheld too, until the old shard is back.
+
+## A restart or another model change during that outage
+
+Both ended the withholding, which only one table's fetcher knew of. Found by reading.
+
+**Fix.** A log node stores the last model whose evidence is complete, and fetches for every move since that model.
+A node with an empty disk knows of no incomplete move.
+
+**Test.** tests/rollout/test_withheld_reports.py.
+
+**Cost.** The file `fetched.json` on each log node.

@@ -17,4 +17,10 @@ The change then overruled the report, because no record said that flows had conf
 
 **Test.** `test_a_failing_contact_does_not_overrule_a_report_that_flows_confirm`.
 
-**Cost.** At most 32 records for each report. After that, or if one version lacks confirming flows before the record exists, a change still overrules it.
+**Cost.** At most 32 records for each report.
+
+## A version without flows before the record exists
+
+**Fix.** The worker also counts a confirmation that it is still logging (`test_a_confirmation_counts_while_it_is_being_logged`).
+
+**Open.** The 33rd refuted change overrules the report (tests/known_bugs/test_crew_reports.py). Without the limit, a failing contact would keep any number of segments on the local disk.

@@ -10,3 +10,6 @@ because it may need the archive (Q31); until it ends, the report applies as it d
 **Test.** `test_a_status_that_release_0_3_0_has_evaluated_is_logged_once`.
 
 **Cost.** The file `statuses-logged` on each log node. An upgraded or new node reads the area's log back to the report's creation, paced as a query is.
+
+**Open.** tests/known_bugs/test_crew_reports.py shows the report applying during the scan. Withholding until then was rejected: a node cannot tell which silent
+sensors have differed, so correct reports would lapse on each upgraded or new node, for as long as the archive is absent.

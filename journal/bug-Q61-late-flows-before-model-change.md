@@ -7,7 +7,9 @@
 **Cause.** `_find_contradictions` returns nothing for a time with another model, and that time then counts as reviewed.
 
 **Fix.** The review tests the state in the model of its time, and finds the breaker and the gateway there by key and ID.
-By reading, it still misses late flows that reach the old shard after its last pass before their gateway moves.
+
+**Open.** It misses late flows that reach the old shard after its last pass before their gateway moves (tests/known_bugs/test_crew_reports.py).
+Asking the old shard is not enough, because it releases that table after the move; the times would have to be forwarded.
 
 **Test.** tests/telemetry/test_late_evidence.py.
 

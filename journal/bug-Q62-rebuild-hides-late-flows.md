@@ -16,3 +16,13 @@ in its past states; it now uses only flows (tests/history/test_late_flow_review.
 **Test.** tests/telemetry/test_late_evidence.py.
 
 **Cost.** 128 bytes for each gateway, and more past states after a replay: still at most two for each report, gateway and pass.
+
+**Rerun.** In the original case, the report was overruled after 1.2 s.
+
+**Open.** The sampling of a long replay (tests/known_bugs/test_crew_reports.py). Full coverage needs an unbounded list, and a past state for every 3 s of the replay.
+
+## The pause between passes
+
+`test_flows_before_a_long_restart_overrule_an_earlier_report` exceeded its 15 s once under load; its logs were not examined. The pause was four times the whole pass,
+including its waits for a starting shard and for a version, so a wait of 5 s postponed the next pass by 20 s.
+Only the time for past states counts now (`test_only_computation_extends_the_pause`).

@@ -11,3 +11,5 @@
 **Test.** `test_a_repeated_request_after_a_move_revives_no_suppression`.
 
 **Cost.** None.
+
+**Rerun.** In the original case, no suppression returned, and the repeated request was refused.

@@ -11,3 +11,5 @@
 **Test.** `test_a_digest_counts_each_reading_once_during_a_replay`.
 
 **Cost.** The API node hashes all readings of such an interval.
+
+**Rerun.** In the original case, 0 of 45 digests were wrong.

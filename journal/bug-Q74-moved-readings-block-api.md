@@ -11,3 +11,5 @@
 **Test.** `test_other_tasks_run_while_a_page_is_deduplicated`.
 
 **Cost.** None.
+
+**Rerun.** In the original case, the p99 age was 206 ms before the pages and 225 ms during them.

@@ -211,7 +211,8 @@ class CrewReports:
         needs_record |= is_refuted & (logged[:, 3] > 0) & (times_us[:, 0] > logged.max(axis=1))
         return _Statuses(
             *(start, reports, sensors, times_us, agreed_us * ~is_unusable, differed_us * ~is_unusable),
-            *(newest_us > 0, differed_us > 0, is_unusable, logged[:, 3], needs_record, buckets, void_time_us),
+            *(newest_us > 0, differed_us > 0, is_unusable, logged[:, 3], needs_record, buckets),
+            void_time_us=void_time_us,
         )
 
     def _find_void_times(self, sensors: Int64Array, as_of_us: int) -> Int64Array:

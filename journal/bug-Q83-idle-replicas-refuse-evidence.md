@@ -1,0 +1,13 @@
+# Q83: one failed replica at a move withheld a correct report
+
+**Found by** an independent, model-run test of the fixes of crew reports.
+
+**Symptom.** The breaker was unknown for 10 s, although the old shard had its quorum.
+
+**Cause.** A restarted replica learnt only from a frame request that versions had evaluated the statuses that its table lacks.
+
+**Fix.** It also compares its table with the cut of the old model's last version.
+
+**Test.** `test_a_replica_that_has_served_no_frame_provides_evidence_that_a_version_has_evaluated`.
+
+**Cost.** Such a replica reads manifests for each request for evidence.

@@ -1,0 +1,14 @@
+# Q84: a resent future status settled a dispute, or overruled a report
+
+**Found by** an independent, model-run test of the fixes of crew reports.
+
+**Symptom.** A status that was 3 s ahead was void, but its later copy counted.
+
+**Cause.** The evaluation of crew reports ignored the FUTURE marks.
+
+**Fix.** A sensor's newest good reading is unusable if it has the newest marked time that has passed.
+A copy of an earlier marked reading still counts, because the table joins past marks.
+
+**Test.** `test_a_good_copy_of_a_void_status_changes_no_report`.
+
+**Cost.** None.
