@@ -6,8 +6,10 @@
 
 **Cause.** A restarted replica learnt only from a frame request that versions had evaluated the statuses that its table lacks.
 
-**Fix.** It also compares its table with the cut of the old model's last version.
+**Fix.** A request for evidence starts the same backfill, with the cut of the old model's last version.
 
-**Test.** `test_a_replica_that_has_served_no_frame_provides_evidence_that_a_version_has_evaluated`.
+**First attempt.** Only comparing the cuts failed in the original case, whose shard had no reading since the restart.
 
-**Cost.** Such a replica reads manifests for each request for evidence.
+**Test.** `test_a_replica_that_has_served_no_frame_provides_evidence`.
+
+**Cost.** Such a replica reads manifests and unevaluated statuses at a move.

@@ -115,12 +115,11 @@ async def test_a_replica_reads_nothing_if_versions_have_continued(shard, monkeyp
     scan_entries.assert_not_called()
 
 
-async def test_a_replica_that_has_served_no_frame_provides_evidence_that_a_version_has_evaluated(shard):
-    previous_cut, service = await shard.append_reading("v-far", 0, 1.0), await shard.start_service()
-    await wait_until(lambda: service._backfill._recent_counts)
-    request = ReportEvidenceRequest(create_system().content_hash, 1)
-    service.fetch_evaluated_counts = AsyncMock(return_value={})
-    with pytest.raises(UnavailableError):
-        await service._list_report_evidence(request)
-    service.fetch_evaluated_counts.return_value = shard.replica.resolve_cut(previous_cut)
-    assert await service._list_report_evidence(request) == []
+@pytest.mark.parametrize("newest_s", [0, -100])
+async def test_a_replica_that_has_served_no_frame_provides_evidence(shard, newest_s):
+    previous_cut = await shard.append_reading("v-far", newest_s, 1.0)
+    await shard.append_reading("cb-periodic", -500, CLOSED, StreamKind.REPLAY)
+    service, request = await shard.start_service(), ReportEvidenceRequest(create_system().content_hash, 1)
+    service.fetch_evaluated_cuts = AsyncMock(return_value=[previous_cut])
+    (record,) = await retry_call(lambda: service._list_report_evidence(request))
+    assert max(record.statuses[0].times_us) == get_time_us(-500)

@@ -36,6 +36,11 @@ MAX_ACTIVATION_DELAY_US = 60_000_000
 logger = structlog.get_logger()
 
 
+def _list_area_cuts(manifest: Manifest | None, areas: list[int]) -> list[bytes]:
+    area_cuts = (item for part in (manifest.parts if manifest else ()) for item in part.get_area_cuts().items())
+    return [item for area, item in area_cuts if area in areas]
+
+
 class MoveRecovery:
     def __init__(self, context: NodeContext, replica: Replica, frames: FrameService, ingest: IngestServer) -> None:
         self._context = context
@@ -51,7 +56,7 @@ class MoveRecovery:
         self._cancelled_count = 0
         """The `cancelled_forwarding_count` that `_started_at_us` accounts for."""
         frames.has_forwarded = lambda: self._forwarded_us == context.models.active_since_us
-        frames.fetch_evaluated_counts = self._fetch_evaluated_counts
+        frames.fetch_evaluated_cuts = self._fetch_evaluated_cuts
 
     async def load_progress(self) -> None:
         """A node without the file repeats the newest moves, whose forwarding a restored backup may lack."""
@@ -112,22 +117,19 @@ class MoveRecovery:
         while self._ingest.is_forwarding or self._frames.is_forwarding:
             await asyncio.sleep(POLL_INTERVAL_S)
 
-    def _intersect_area_cuts(self, manifest: Manifest | None, areas: list[int]) -> dict[int, int]:
-        area_cuts = (item for part in (manifest.parts if manifest else ()) for item in part.get_area_cuts().items())
-        return intersect_cuts(self._replica, [item for area, item in area_cuts if area in areas])
-
-    async def _fetch_evaluated_counts(self, request: ReportEvidenceRequest) -> dict[int, int]:
+    async def _fetch_evaluated_cuts(self, request: ReportEvidenceRequest) -> list[bytes]:
         reader = VersionReader(self._context, BlobStore(self._shards))
         manifest: Manifest | None = await reader.get_head()
         if manifest and manifest.activation and manifest.model_hash != request.model_hash:
             manifest = await reader.find_version_as_of(manifest.activation.first_as_of_us - 1, manifest)
         if manifest is None or manifest.model_hash != request.model_hash:
-            return {}
-        return self._intersect_area_cuts(manifest, [request.area])
+            return []
+        return _list_area_cuts(manifest, [request.area])
 
     async def _repeat_forwarding(self, reader: VersionReader, head: Manifest, activation_us: int) -> None:
         cut = await self._replica.wait_until_complete(COMPLETENESS_TIMEOUT_S)
-        base_counts = self._intersect_area_cuts(await reader.find_version_as_of(activation_us - 1, head), self._areas)
+        base = await reader.find_version_as_of(activation_us - 1, head)
+        base_counts = intersect_cuts(self._replica, _list_area_cuts(base, self._areas))
         if activation_us > self._started_at_us and self._frames.has_evaluated_omissions(base_counts):
             return  # This process has forwarded from a complete table.
         previous = PointCatalog(await reader.load_model(head, activation_us - 1))

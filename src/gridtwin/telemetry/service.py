@@ -101,7 +101,7 @@ class FrameService:
         self.cancelled_forwarding_count = 0
         self.has_forwarded: Callable[[], bool] = lambda: False
         """Whether the forwarding for every activation so far is durable."""
-        self.fetch_evaluated_counts: Callable[[messages.ReportEvidenceRequest], Awaitable[dict[int, int]]] | None = None
+        self.fetch_evaluated_cuts: Callable[[messages.ReportEvidenceRequest], Awaitable[list[bytes]]] | None = None
         """Returns the area's cut in the last version with the request's model."""
         self._fetchers: dict[LiveTable, EvidenceFetcher] = {}
         self._tables = [table]
@@ -420,10 +420,15 @@ class FrameService:
         return []
 
     async def _has_statuses(self, live: LiveTable, request: messages.ReportEvidenceRequest) -> bool:
+        """A replica that has served no frame of the area starts the backfill, and raises UnavailableError meanwhile."""
         if live.table is not None and self._backfill.has_readings(live.table, request.area):
             return True
-        fetch_counts = self.fetch_evaluated_counts
-        return fetch_counts is not None and self.has_evaluated_omissions(await fetch_counts(request))
+        cuts = await self.fetch_evaluated_cuts(request) if self.fetch_evaluated_cuts else []
+        if live.table is None or not cuts:
+            return False
+        as_of_us = int(live.table.area_as_of_us.max())
+        self._backfill.require_readings(live.table, messages.FramesRequest([request.area], as_of_us, cuts))
+        return True
 
     def _require_current_selection(self, point_count: int | None) -> None:
         if point_count is not None and point_count < len(self.models.active.layout.catalog):
