@@ -11,3 +11,5 @@
 **Test.** `test_every_expired_reading_of_a_long_batch_is_fresh_at_a_listed_time`.
 
 **Cost.** A long batch takes up to 6 of its gateway's 8 rows.
+
+**Rerun.** The original case passed.

@@ -11,3 +11,5 @@
 **Test.** `test_a_restart_does_not_turn_a_refuted_change_into_an_operation`.
 
 **Cost.** One more record for such a change.
+
+**Rerun.** The original case passed.

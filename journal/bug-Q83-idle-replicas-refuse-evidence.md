@@ -13,3 +13,5 @@
 **Test.** `test_a_replica_that_has_served_no_frame_provides_evidence`.
 
 **Cost.** Such a replica reads manifests and unevaluated statuses at a move.
+
+**Rerun.** The original case passed.

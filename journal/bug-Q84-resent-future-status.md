@@ -12,3 +12,5 @@ A copy of an earlier marked reading still counts, because the table joins past m
 **Test.** `test_a_good_copy_of_a_void_status_changes_no_report`.
 
 **Cost.** None.
+
+**Rerun.** The original case passed.

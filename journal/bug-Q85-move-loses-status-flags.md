@@ -11,3 +11,5 @@
 **Test.** `test_a_good_copy_of_a_void_status_changes_no_report`.
 
 **Cost.** A sensor that falls silent after such a reading uses one of its 32 records.
+
+**Rerun.** The original case passed.
