@@ -39,6 +39,8 @@ class ScanClient:
 
     def __init__(self, shards: ShardClient) -> None:
         self._shards = shards
+        self._avoided_until_s: dict[str, float] = {}
+        """By name, the replicas whose scan was pending when a hedged one answered. A hung scanner fails no probe."""
 
     async def fetch_frames(
         self, model_hash: str, manifest: Manifest, time_us: int, areas: Iterable[int], sensors: Sequence[int] = ()
@@ -110,10 +112,23 @@ class ScanClient:
         return list(zip(shard_cuts.values(), await asyncio.gather(*calls), strict=True))
 
     async def _scan_shard(self, shard: int, scan: messages.Scan, response_type: type[Response]) -> Response:
+        refusing_names = set()
+
+        async def call_member(member: NodeConfig) -> Response:
+            try:
+                return await self._call_member(member, scan, response_type)
+            except UnavailableError:
+                refusing_names.add(member.name)
+                raise
+
         try:
             members = await self._order_members(shard, PROBE_HEDGE_DELAY_S)
-            attempts = [partial(self._call_member, member, scan, response_type) for member in members]
-            return (await call_hedged(attempts, SCAN_HEDGE_DELAY_S))[1]
+            started_s, attempts = time.monotonic(), [partial(call_member, member) for member in members]
+            index, response = await call_hedged(attempts, SCAN_HEDGE_DELAY_S)
+            for member in members[:index]:
+                if member.name not in refusing_names:
+                    self._avoided_until_s[member.name] = started_s + SCAN_TIMEOUT_S
+            return response
         except UnavailableError as error:
             raise UnavailableError(f"shard={shard} cannot be read: {error}", max(error.retry_after_s, 0.2)) from error
 
@@ -127,7 +142,10 @@ class ScanClient:
 
     async def _order_members(self, shard: int, hedge_delay_s: float) -> list[NodeConfig]:
         """Return the replicas, starting with the first that answers a probe."""
-        members = self._shards.get_members(shard)
+        now_s = time.monotonic()
+        members = sorted(
+            self._shards.get_members(shard), key=lambda node: self._avoided_until_s.get(node.name, 0) > now_s
+        )
         probes = [partial(self._probe_member, member, PROBE_TIMEOUT_S) for member in members]
         first, _ = await call_hedged(probes, hedge_delay_s)
         return [*members[first:], *members[:first]]
