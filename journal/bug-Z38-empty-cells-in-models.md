@@ -11,6 +11,9 @@ each missing schedule, is reported at the import. In power-grid-model files, a m
 **Rejected.** Refusing missing schedules and voltage dependence too. The estimate does not use them, power-grid-model requires no schedule for it,
 and 0.3.0 estimated such files correctly. A what-if's result does not repeat the import's report.
 
+**A regression.** The first fix also refused empty cells of branches that are out of service, although `runpp` solves such a file. They are now
+reported, and refused only if the branch has a sensor, which could put it in service with an invented parameter.
+
 **Test.** tests/model/test_missing_values.py, which also runs `runpp` on the refused parameters.
 
 **Cost.** Some files that 0.3.0 imported are refused. Stored models are unaffected.

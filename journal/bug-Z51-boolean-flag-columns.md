@@ -5,6 +5,7 @@
 **Cause.** `_refuse_unread_flags` knew the flags' names only as values, and took `true` for good even under `invalid`.
 
 **Fix.** A column that is named after a flag is refused unless each value is empty, false or 0.
+The first fix missed `stale`=true and `good`=false, which are refused too.
 
 **Test.** tests/model/test_telemetry_csv.py, `test_a_boolean_column_of_a_quality_flag_is_refused_if_it_is_set`.
 

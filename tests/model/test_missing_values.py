@@ -113,3 +113,16 @@ def test_an_unusable_power_grid_model_value_is_refused(tmp_path, table, field, v
     (tmp_path / "input.json").write_text(json.dumps(document))
     with pytest.raises(InvalidInputError, match=f"{field}="):
         read_model(tmp_path / "input.json", 50)
+
+
+@pytest.mark.parametrize("sensor", ["breaker,6,from,", "p_flow_mw,6,to,1"])
+def test_a_null_in_an_out_of_service_branch_is_refused_only_with_a_sensor(tmp_path, sensor):
+    net = create_network()
+    net.line.loc[6, "g_us_per_km"] = np.nan
+    net.trafo3w = net.trafo3w.assign(in_service=False, shift_mv_degree=np.nan)
+    _, notes = import_with_notes(tmp_path, json.loads(pandapower.to_json(net)))
+    assert [note.partition(" has ")[0] for note in notes] == ["line 6: g_us_per_km", "trafo3w 0: shift_mv_degree"]
+    path = tmp_path / "sensors.csv"
+    path.write_text(f"{path.read_text()}s,g,{sensor}\n")
+    with pytest.raises(InvalidInputError, match="line 6: g_us_per_km"):
+        import_system(tmp_path / "net.json", path, 1, 60)

@@ -157,16 +157,23 @@ def test_two_stray_quotes_do_not_swallow_the_rows_between(tmp_path):
     assert (readings.value.tolist(), readings.quality.tolist()) == ([1.5, 2.5, 3.5], [Quality.INVALID, 0, 0])
 
 
-@pytest.mark.parametrize("header", ["invalid", "substituted", "test", "Is Questionable", "out_of_range_flag"])
-def test_a_boolean_column_of_a_quality_flag_is_refused_if_it_is_set(tmp_path, header):
+@pytest.mark.parametrize(
+    ("header", "refused_values", "accepted_values"),
+    [
+        (header, ("true", "yes", "1"), ("", "false", "0"))
+        for header in ("invalid", "substituted", "test", "Is Questionable", "out_of_range_flag", "stale")
+    ]
+    + [(header, ("false", "no", "0"), ("", "true", "1")) for header in ("good", "Is Good", "ok")],
+)
+def test_a_boolean_column_of_a_quality_flag_is_refused_if_it_is_set(tmp_path, header, refused_values, accepted_values):
     path = tmp_path / "table.csv"
     path.write_text("sensor_id,gateway_id,kind,element_id,side,sigma\nv,g,voltage_pu,10,,0.01\n")
     sensors = read_sensors(path, load_text(tmp_path, THREE_BUS_CASE))
     text = f"sensor_id,event_time,value,{header}\nv,2027-01-08T12:00:00Z,1.0,"
-    for value in ("true", "yes", "1"):
+    for value in refused_values:
         path.write_text(text + value)
         with pytest.raises(InvalidInputError, match="quality flags in one column"):
             read_readings(path, sensors)
-    for value in ("", "false", "0"):
+    for value in accepted_values:
         path.write_text(text + value)
         assert read_readings(path, sensors).quality.tolist() == [0]

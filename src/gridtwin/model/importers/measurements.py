@@ -42,6 +42,8 @@ class Model:
     """For the user: measurements in the file that are not used."""
     is_frequency_assumed: bool = False
     """Whether line charging depends on a frequency that neither the file nor the user gave."""
+    incomplete_branches: dict[int, str] | None = None
+    """By ID, the out-of-service branches that lack a parameter, with a description. They must have no sensor."""
 
 
 @dataclass(frozen=True)

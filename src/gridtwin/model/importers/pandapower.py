@@ -20,7 +20,11 @@ from gridtwin.model.importers.pandapower_characteristics import (
     merge_characteristics,
     tabulate_capability_curves,
 )
-from gridtwin.model.importers.pandapower_missing_values import describe_missing_schedules, refuse_missing_parameters
+from gridtwin.model.importers.pandapower_missing_values import (
+    describe_incomplete_branches,
+    describe_missing_schedules,
+    refuse_missing_parameters,
+)
 from gridtwin.model.importers.pandapower_network import SIDES, SWITCH_TYPES, WINDINGS, Network, unwrap_value
 from gridtwin.model.importers.pandapower_transformers import Terminals, add_transformers
 from gridtwin.model.importers.pandapower_voltage_response import VSC_TABLES, add_compensators, get_load_fractions
@@ -66,7 +70,11 @@ def parse_pandapower(document: dict[str, Any], frequency_hz: float | None = None
     grid = builder.build_grid(None if position is None else position[bus_row])
     first_id = len(network["sgen"]) + len(network["asymmetric_sgen"]) + 1
     grid = replace(grid, capability_curves=tabulate_capability_curves(network, first_id))
-    return replace(_convert_measurements(grid, network), grid_notes=(*notes, *describe_missing_schedules(network)))
+    return replace(
+        _convert_measurements(grid, network),
+        grid_notes=(*notes, *describe_missing_schedules(network)),
+        incomplete_branches=describe_incomplete_branches(network),
+    )
 
 
 def _get_frequency(network: Network, given_hz: float | None) -> float:

@@ -9,7 +9,7 @@ from gridtwin.model.assembly import build_system, choose_area_count
 from gridtwin.model.grid import Grid
 from gridtwin.model.importers import read_model
 from gridtwin.model.importers.measurements import Model
-from gridtwin.model.sensors import Sensors
+from gridtwin.model.sensors import ELEMENT_TYPES, ElementType, Sensors
 from gridtwin.model.storage import load_system
 from gridtwin.model.system import System
 from gridtwin.model.validation import require_rows
@@ -23,6 +23,7 @@ def read_model_with_sensors(model_path: Path, sensors_path: Path | None, frequen
     model = read_model(model_path, frequency_hz)
     if model.is_frequency_assumed:
         raise InvalidInputError(f"{model_path} states no frequency, and lines have capacitance; pass --frequency-hz")
+    incomplete_branches = model.incomplete_branches
     if sensors_path is not None:
         from gridtwin.model.importers.telemetry_csv import read_sensors  # Imports pyarrow.
 
@@ -31,6 +32,13 @@ def read_model_with_sensors(model_path: Path, sensors_path: Path | None, frequen
         model = Model(model.grid, sensors, grid_notes=model.grid_notes, notes=tuple(notes))
     if model.sensors is None:
         raise InvalidInputError(f"model={str(model_path)!r} contains no sensors; pass --sensors")
+    if incomplete_branches:
+        rows = model.sensors.element_index[ELEMENT_TYPES[model.sensors.kind] == ElementType.BRANCH]
+        if branch_ids := incomplete_branches.keys() & model.grid.branches.id[rows].tolist():
+            raise InvalidInputError(
+                f"{model_path}: {incomplete_branches[min(branch_ids)]}; expected one, because the branch's sensors "
+                "can show it in service"
+            )
     return model
 
 

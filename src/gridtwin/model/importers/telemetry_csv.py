@@ -36,6 +36,7 @@ MAX_INVALID_FRACTION = 0.05
 """One fault in more rows than this, and than one, is a fault of the file's format instead of single readings."""
 _QUALITY_HEADER = r"(\w+_)?qual(ity)?(_?(flag|code|bit|status)s?)?"
 _FLAG_HEADER = r"qual|valid|flag|status"
+_BOOLEAN_HEADER_TEMPLATE = r"((is|q|quality|flag)_?)?({})(_?(flag|bit))?"
 _FREE_TEXT_HEADER = r"note|comment|remark|description|name"
 _MISSING_VALUE = r"|-+|[+-]?(nan|inf|infinity)|n/?a|null|none|#[a-z/0]+[!?]?"
 _STATUSES = ("offline", "online")
@@ -180,8 +181,12 @@ def _refuse_unread_flags(table: CsvTable) -> None:
     for name in table.ignored_names:
         if not re.search(_FREE_TEXT_HEADER, name):
             is_flag = table.find_matches(name, flag_names)
-            if re.fullmatch(rf"((is|q|quality|flag)_?)?({flag_names})(_?(flag|bit))?", name):
+            if re.fullmatch(
+                _BOOLEAN_HEADER_TEMPLATE.format(f"{flag_names}|stale|suspect|old_?data|not_?topical"), name
+            ):
                 is_flag = ~table.find_matches(name, r"|0|0[.,]0|false|f|no|n")
+            elif re.fullmatch(_BOOLEAN_HEADER_TEMPLATE.format("good|ok"), name):
+                is_flag = ~table.find_matches(name, r"|1|1[.,]0|true|t|yes|y|good|ok|valid|normal")
             elif re.search(_FLAG_HEADER, name):
                 is_flag |= ~table.find_matches(name, "|good|ok|valid|true|yes|normal|open|closed")
             table.require(
