@@ -12,8 +12,10 @@
 | Z66 | Back from an earlier model's version opened another live substation | Only links to stored versions were resolved again | Live links are too |
 | Z67 | 0.894 pu was missed | A capability curve was evaluated at the schedule | The model stores the curve, and a what-if evaluates it at the version's output |
 
-**Open: the rest of Z64.** A pump with a rating that is islanded still keeps its island energized, so 0 MW is lost. Excluding consuming
-units in `_find_suppliers` has not been tried. Its test is in tests/known_bugs/test_what_if_limits.py.
+**The rest of Z64.** An islanded pump with a rating kept its island energized. The fix of Z76 covers it.
+
+**Open: Z63.** The loss still includes the scheduled load, and no variant omits it. No reading can tell the two states apart; a variant
+without that load has not been tried. Its test is in tests/known_bugs/test_what_if_limits.py.
 
 **Test.** tests/whatif/test_special_elements.py and tests/console/test_model_differences.py.
 

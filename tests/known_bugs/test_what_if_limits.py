@@ -28,9 +28,23 @@ def test_the_range_covers_a_trip_that_an_error_of_a_reactance_hides(tmp_path):
     assert len(result.steps) > 1 or result.outcome_range is not None
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Z64: a pump with a rating supplies its own island")
-def test_a_rated_pump_that_is_islanded_counts_as_lost(tmp_path):
-    model = create_network(2, (0, 1))
-    pandapower.create_ext_grid(model, 0)
-    pandapower.create_gen(model, 1, -60, sn_mva=70)
-    assert run_actions(*estimate_network(tmp_path, model), [("lose_branch", 0)]).lost_mw > 59
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Z63: load beside storage is taken from the schedules")
+def test_a_bus_whose_load_and_storage_are_off_loses_nothing(tmp_path):
+    truth = create_network(3, (0, 1), (0, 2))
+    pandapower.create_ext_grid(truth, 0)
+    pandapower.create_load(truth, 2, 20, 5)
+    model = copy.deepcopy(truth)
+    pandapower.create_load(model, 1, 60, 5)
+    pandapower.create_storage(model, 1, -50, 100)
+    result = run_actions(*estimate_network(tmp_path, model, solve_network(truth)), [("lose_branch", 0)])
+    assert result.lost_mw < 5 or result.outcome_range is not None
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Z73: a consuming plant is put at its schedule")
+def test_a_plant_that_draws_auxiliary_power_loses_only_that(tmp_path):
+    truth = create_network(2, (0, 1))
+    pandapower.create_ext_grid(truth, 0)
+    pandapower.create_sgen(truth, 1, -3)
+    model = copy.deepcopy(truth)
+    model.sgen["p_mw"] = 80.0
+    assert run_actions(*estimate_network(tmp_path, model, solve_network(truth)), [("lose_branch", 0)]).lost_mw < 5

@@ -185,3 +185,61 @@ def test_a_capability_curve_applies_at_the_published_output(tmp_path):
     model.gen["p_mw"] = 10.0
     assert solve_network(truth, [0]).res_bus.vm_pu[1] < 0.91
     assert run_actions(*estimate_network(tmp_path, model, solve_network(truth)), [("lose_branch", 0)]).violations
+
+
+@pytest.mark.parametrize(("initial_limit_mvar", "load_mvar"), [(10.0, 30), (90.0, 60)])
+def test_a_capability_curve_follows_the_redispatched_output(tmp_path, initial_limit_mvar, load_mvar):
+    model = create_network(3, (0, 1), (1, 2))
+    pandapower.create_ext_grid(model, 0)
+    pandapower.create_load(model, 1, 80, load_mvar)
+    pandapower.create_gen(model, 2, 5, max_p_mw=100, min_q_mvar=-40, max_q_mvar=40)
+    pandapower.set_user_pf_options(model, enforce_q_lims=True)
+    expected = run_actions(*estimate_network(tmp_path, model), [("lose_branch", 0)])
+    model.gen = model.gen.assign(
+        id_q_capability_characteristic=0, reactive_capability_curve=True, curve_style="straightLineYValues"
+    )
+    points = {"p_mw": [5.0, 20.0, 100.0], "q_min_mvar": -40.0, "q_max_mvar": [initial_limit_mvar, 40.0, 40.0]}
+    model["q_capability_curve_table"] = pd.DataFrame({"id_q_capability_curve": 0, **points})
+    create_q_capability_characteristics_object(model)
+    result = run_actions(*estimate_network(tmp_path, model), [("lose_branch", 0)])
+    assert (result.lost_mw, result.warnings) == (pytest.approx(expected.lost_mw, abs=2), expected.warnings)
+
+
+def test_an_idle_reversible_unit_beside_a_unit_below_its_schedule_is_no_load(tmp_path):
+    truth = create_network(2, (0, 1))
+    pandapower.create_ext_grid(truth, 0)
+    pandapower.create_gens(truth, [1, 1], [40.0, 0.0], min_p_mw=[0, -100], max_p_mw=[200, 100])
+    model = copy.deepcopy(truth)
+    model.gen.loc[0, "p_mw"] = 200.0
+    assert run_actions(*estimate_network(tmp_path, model, solve_network(truth)), [("lose_substation", 1)]).lost_mw == 0
+
+
+def test_an_offline_reference_unit_does_not_replace_a_started_unit(tmp_path):
+    truth = create_network(3, (0, 2), (1, 2))
+    pandapower.create_gen(truth, 0, 150, max_p_mw=300, in_service=False)
+    pandapower.create_gen(truth, 1, 160, max_p_mw=200, slack=True)
+    pandapower.create_load(truth, 2, 160, 20)
+    system, state = estimate_network(tmp_path, truth)
+    # As BUS_TYPE=3 and GEN_STATUS=0 in a MATPOWER case.
+    system.grid.buses.is_slack[:] = system.grid.buses.id == 0
+    system.grid.generators.is_in_service[:], system.grid.buses.is_zero_injection[1] = False, True
+    assert run_actions(system, state, [("lose_generator", 2)]).lost_mw == pytest.approx(160, abs=1)
+
+
+def test_a_rated_pump_that_is_islanded_counts_as_lost(tmp_path):
+    model = create_network(2, (0, 1))
+    pandapower.create_ext_grid(model, 0)
+    pandapower.create_gen(model, 1, -60, sn_mva=70)
+    assert run_actions(*estimate_network(tmp_path, model), [("lose_branch", 0)]).lost_mw > 59
+
+
+@pytest.mark.parametrize(("rating", "lost_mw"), [({"sn_mva": 70}, 120), ({"min_p_mw": -100, "max_p_mw": 100}, 0)])
+def test_a_consuming_unit_reverses_only_if_its_consumption_is_adjustable(tmp_path, rating, lost_mw):
+    model = create_network(4, (0, 1), (1, 2), (1, 3))
+    pandapower.create_ext_grid(model, 0)
+    pandapower.create_load(model, 1, 110, 5)
+    pandapower.create_gen(model, 2, 50, max_p_mw=50)
+    pandapower.create_gen(model, 3, -60, **rating)
+    assert run_actions(*estimate_network(tmp_path, model), [("lose_branch", 0)]).lost_mw == pytest.approx(
+        lost_mw, abs=2
+    )

@@ -80,6 +80,8 @@ def solve_base_case(case: Case, published_mva: ComplexArray) -> BaseCase:
         np.copyto(reference_pu, np.where(magnitude_pu > 0, magnitude_pu, 1), where=np.isnan(reference_pu))
     generators, q_mvar = case.generators, np.nan_to_num(solution.generator_q_mvar)
     # The version shows that the generators can produce what they produce now.
+    is_out_of_range = (q_mvar < generators.min_q_mvar) | (q_mvar > generators.max_q_mvar)
+    case.out_of_range_q_mvar = np.where(is_out_of_range, q_mvar, np.nan)
     case.generators = replace(
         generators,
         min_p_mw=np.minimum(generators.min_p_mw, generators.p_mw),

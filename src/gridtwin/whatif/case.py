@@ -72,6 +72,22 @@ class Case:
     """Shape (2, branch_count), in DC mode: what each branch draws for as long as it stays open at one end."""
     response: VoltageResponse | None = None
     """None if every injection of the model has constant power."""
+    out_of_range_q_mvar: FloatArray | float = np.nan
+    """For each generator: its Q in the base case if that is outside its limits, and otherwise NaN."""
+
+    def update_reactive_limits(self) -> None:
+        """Evaluate the capability curves at the present outputs. A unit at a limit follows that limit."""
+        generators, curves = self.generators, self.grid.capability_curves
+        if len(curves) == 0:
+            return
+        current = interpolate_reactive_limits(generators, curves)
+        rows = np.flatnonzero(np.isin(generators.id, curves.generator_id))
+        for sign, limit_mvar, new_mvar in (
+            (-1, generators.min_q_mvar, np.fmin(current.min_q_mvar, self.out_of_range_q_mvar)[rows]),
+            (1, generators.max_q_mvar, np.fmax(current.max_q_mvar, self.out_of_range_q_mvar)[rows]),
+        ):
+            generators.q_mvar[rows] += (new_mvar - limit_mvar[rows]) * (self.reactive_limit[rows] == sign)
+            limit_mvar[rows] = new_mvar
 
     def scale_loads(self, rows: NDArray[np.integer | np.bool_], factor: FloatArray | float) -> None:
         self.load_mva[rows] *= factor
@@ -130,7 +146,11 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
     may_conduct = (is_closed | (is_assumed & ~is_isolating)).all(axis=0)
     _, island = find_components(bus_count, *get_end_buses(grid)[may_conduct].T)
     generators = grid.generators
-    is_external_bus, is_station_bus = _classify_slack_buses(system.grid, generators, island)
+    # A started unit at another bus is a source too, so it can make a slack bus a power station.
+    is_online = generators.is_in_service | _find_started_generators(grid, state, np.zeros(bus_count, np.bool_))
+    is_external_bus, is_station_bus = _classify_slack_buses(
+        system.grid, replace(generators, is_in_service=is_online), island
+    )
     is_started = _find_started_generators(grid, state, is_station_bus)
     # Any of a bus's started units may be the one that runs, so none has a minimum output.
     min_p_mw = np.where(is_started, np.minimum(generators.min_p_mw, 0), generators.min_p_mw)
@@ -188,8 +208,11 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
         tolerance[:, 0],
     )
     sources = concatenate_tables([interpolate_reactive_limits(division.generators, grid.capability_curves), regulators])
-    started_rows = np.flatnonzero(is_started)
-    sources.max_p_mw[started_rows] = sources.p_mw[started_rows]
+    # A consuming unit that is scheduled at its largest consumption is a pump: it can be shed, but cannot reverse.
+    is_pumping = np.maximum(generators.p_mw, division.generators.p_mw + np.nan_to_num(tolerance[bus, 0])) < 0
+    is_pumping &= (generators.p_mw <= generators.min_p_mw) & ~buses.is_slack[bus]
+    capped_rows = np.union1d(np.flatnonzero(is_started), np.flatnonzero(is_pumping & (generators.max_p_mw > 0)))
+    sources.max_p_mw[capped_rows] = sources.p_mw[capped_rows]
     setpoint, published_pu = sources.voltage_setpoint_pu, magnitude[sources.bus_index]
     sources = replace(sources, voltage_setpoint_pu=np.where(np.isnan(setpoint + published_pu), setpoint, published_pu))
     is_external = np.pad(is_external, (0, len(regulators)))
@@ -214,7 +237,9 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
         network,
         reactive_limit=np.zeros(len(sources), np.int8),
         release_count=np.zeros(len(sources), np.int8),
-        can_supply_island=np.pad(_find_suppliers(generators, buses.is_slack, network), (0, len(regulators))),
+        can_supply_island=np.pad(
+            _find_suppliers(generators, buses.is_slack, is_pumping, network), (0, len(regulators))
+        ),
         held_angle_rad=np.where(is_external & ~np.isnan(setpoint), np.deg2rad(angle_deg[sources.bus_index]), np.nan),
         reactive_bias_mvar=compute_reactive_biases(sources, network.structure.bus_node, is_unknown[:, 1]),
         offset_mva=np.zeros(is_closed.shape, np.complex128),
@@ -272,14 +297,14 @@ def _choose_positions(
     return is_closed & ~is_isolating, is_assumed | is_isolating, is_reported, is_isolating
 
 
-def _find_suppliers(generators: Generators, is_slack: BoolArray, network: Network) -> BoolArray:
-    """Return the regulating units with active capacity: neither condensers nor the terminals of DC lines.
+def _find_suppliers(generators: Generators, is_slack: BoolArray, is_pumping: BoolArray, network: Network) -> BoolArray:
+    """Return the regulating units with active capacity: not condensers, pumps or the terminals of DC lines.
 
     In an island that the version shows running without such a unit, its other regulating ones count.
     """
     is_regulating = generators.is_in_service & ~np.isnan(generators.voltage_setpoint_pu)
     has_capacity = (np.maximum(generators.max_p_mw, generators.p_mw) > 0) | is_slack[generators.bus_index]
-    is_supplier = is_regulating & has_capacity & ~(generators.dc_line_number > 0)
+    is_supplier = is_regulating & has_capacity & ~is_pumping & ~(generators.dc_line_number > 0)
     island = network.bus_island[generators.bus_index]
     has_supplier = np.bincount(island, is_supplier, network.island_count) > 0
     return np.asarray(is_supplier | (is_regulating & ~has_supplier[island]))

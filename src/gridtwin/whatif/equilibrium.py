@@ -64,6 +64,8 @@ class Solution:
     island_index: IndexArray
     generator_q_mvar: FloatArray
     """Like the limits, it is converted to `VoltageResponse.reference_pu` for a unit with a `voltage_exponent`."""
+    excess_q_mvar: FloatArray | float = 0.0
+    """For each generator: how far `generator_q_mvar` is outside the limits at its solved output."""
 
     @cached_property
     def is_energized(self) -> BoolArray:
@@ -228,7 +230,9 @@ def _complete_solution(case: Case, voltages: _Voltages) -> Solution:
     if nodes.is_diverged.any():
         is_failed = nodes.is_diverged[network.bus_island]
         voltage[is_failed] = flow_mva[is_failed[network.ends] & case.is_closed] = np.nan
-    return Solution(voltage, flow_mva, network.bus_island, voltages.generator_q_mvar)
+    q_mvar = voltages.generator_q_mvar
+    excess_mvar = np.abs(q_mvar - np.clip(q_mvar, generators.min_q_mvar, generators.max_q_mvar))
+    return Solution(voltage, flow_mva, network.bus_island, q_mvar, excess_mvar)
 
 
 def find_equilibrium(
@@ -398,6 +402,7 @@ def _rebalance_islands(case: Case, previous: Solution, relief: Relief) -> None:
     relief.curtailed_mw += float(below_minimum_mw[is_running].sum())
     if (deficit_mw > 1e-3).any():
         deficit_mw -= _shed_consuming_units(case, deficit_mw, relief)
+    case.update_reactive_limits()
     if not (np.abs(deficit_mw) > 1e-3).any():
         return None
     consumption_mw = np.bincount(island, np.maximum((case.load_mva + change_mva).real, 0) * (case.load_mva.real > 0))

@@ -363,8 +363,7 @@ def _warn_of_sources(result: wire.WhatIfResult, base: BaseCase, first: Outcome, 
             "The actions join external grids that were separate. The flow between them follows from their angles, "
             "which are the model's unless angle sensors measure them."
         )
-    q_mvar = outcome.solution.generator_q_mvar
-    excess_mvar = np.abs(q_mvar - np.clip(q_mvar, generators.min_q_mvar, generators.max_q_mvar))
+    q_mvar, excess_mvar = outcome.solution.generator_q_mvar, outcome.solution.excess_q_mvar
     is_running = (q_mvar != 0) & outcome.solution.is_energized[generators.bus_index]
     is_beyond_limit = is_running & (excess_mvar > compute_reactive_tolerances(base.case)) & (result.mode == "ac")
     for description in _describe_units(base.case, is_beyond_limit):

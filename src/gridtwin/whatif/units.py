@@ -55,8 +55,12 @@ def divide_injections(
     generation_mw = np.select([is_load_refuted, has_load], [bus_scheduled_mw, limited_mw], rest_mw)
 
     deviation_mw = np.clip(generation_mw, bus_low_mw, bus_high_mw) - bus_scheduled_mw
-    room_mw = np.where(deviation_mw[bus] > 0, high_mw - scheduled_mw, scheduled_mw - low_mw)
-    p_mw = scheduled_mw * is_running + distribute(deviation_mw, room_mw)
+    # A unit that is not scheduled to consume does so only after the others at its bus have reached their minimum.
+    floor_mw = np.where((scheduled_mw < 0) | (low_mw <= -EXTERNAL_GRID_CAPACITY_MW), low_mw, np.maximum(low_mw, 0))
+    consumed_mw = np.maximum(sum_by_bus(floor_mw) - bus_scheduled_mw - deviation_mw, 0)
+    room_mw = np.where(deviation_mw[bus] > 0, high_mw - scheduled_mw, scheduled_mw - floor_mw)
+    p_mw = scheduled_mw * is_running + distribute(deviation_mw + consumed_mw, room_mw)
+    p_mw -= distribute(consumed_mw, floor_mw - low_mw)
     p_mw += distribute(generation_mw - sum_by_bus(p_mw), np.abs(p_mw) + 1e-6)
 
     # Units that regulate voltage take the rest of Q. Without one, the load does, or else the other units.
