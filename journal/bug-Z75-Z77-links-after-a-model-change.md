@@ -1,4 +1,4 @@
-# Z75 and Z77: links after a model change (open)
+# Z75 and Z77: links after a model change
 
 **Found by** an independent, model-run test of the fixes of Z61 to Z67.
 
@@ -7,7 +7,7 @@
 **Z77.** A damaged link that is opened from a version with an earlier model shows the live grid without its alert. The fix of Z66
 clears `error` when the live model is adopted.
 
-**Attempt.** Writing the ID of one of the substation's buses into the link, and passing the damaged link's error to `showLinkedElements`.
-It compiled, but its browser tests timed out on an overloaded machine, with and without it, so it is unverified and was not kept.
+**Fix.** Writing the ID of one of the substation's buses into the link, and passing the damaged link's error to `showLinkedElements`.
+A link that was saved without that ID still resolves by row. A first pair of tests timed out with and without the fix, and was replaced.
 
-**Test.** tests/known_bugs/test_console_links.py.
+**Test.** tests/console/test_links_after_model_change.py.

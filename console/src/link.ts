@@ -2,7 +2,7 @@
 
 import { showHistory } from "./actions/history";
 import { showSimulation, showStep } from "./actions/whatIf";
-import type { ElementKind, GridModel } from "./data/model";
+import type { ElementKind, ElementRef, GridModel } from "./data/model";
 import { type Layer, LAYER_TITLES } from "./map/symbols";
 import { type Store, type Tab, TAB_TITLES } from "./store";
 
@@ -50,6 +50,11 @@ function describeView(store: Store): URLSearchParams {
   // A later model may give the branch's ID to another branch.
   if (selection?.kind === "branch") fields.set("key", String(model.document.branches.key[selection.index]));
   if (diagramSubstation !== undefined) fields.set("diagram", String(diagramSubstation));
+  // A substation's row changes with the model, and its buses' IDs do not.
+  for (const name of ["substation", "diagram"].filter((item) => fields.has(item))) {
+    const index = model.getHomeBus({ kind: "substation", index: Number(fields.get(name)) });
+    fields.set(`${name}_bus`, model.getId({ kind: "bus", index }));
+  }
   return fields;
 }
 
@@ -68,7 +73,8 @@ export function updateLink(store: Store): void {
   [isFollowing, writtenFragment] = [false, `${fields}`];
 }
 
-function showSource(store: Store, fields: URLSearchParams): void {
+/** Returns the error of a damaged link, which must outlast a change of the displayed model. */
+function showSource(store: Store, fields: URLSearchParams): Partial<Store> {
   const [current, mode] = [describeView(store), store.fixedSource?.mode];
   const [version, known, id] = SOURCE_FIELDS.map((name) => fields.get(name));
   const step = fields.get("step") ?? "1";
@@ -77,12 +83,20 @@ function showSource(store: Store, fields: URLSearchParams): void {
     !/^([0-9a-f]{32})?$/.test(id ?? "")
   ) {
     store.showLive();
-    store.update({ error: "The link is incomplete or damaged, so the live grid is shown. Ask for the link again." });
+    return { error: "The link is incomplete or damaged, so the live grid is shown. Ask for the link again." };
   } else if (mode && !store.loading && SOURCE_FIELDS.every((name) => fields.get(name) === current.get(name))) {
     if (mode.kind === "simulation" && step !== current.get("step")) showStep(store, mode.simulation, Number(step));
   } else if (version) showHistory(store, Number(version), Number(known ?? version));
   else if (id) showSimulation(store, id, Number(step));
   else store.showLive();
+  return {};
+}
+
+function findSubstation(model: GridModel, fields: URLSearchParams, name: string): ElementRef | undefined {
+  const busId = fields.get(`${name}_bus`);
+  if (busId === null) return model.findElement("substation", fields.get(name) ?? "");
+  const bus = model.findElement("bus", busId);
+  return bus && { kind: "substation", index: model.getSubstation(bus) };
 }
 
 /** The IDs and rows in a link are those of the model of its version or what-if. */
@@ -91,11 +105,13 @@ function resolveElements(model: GridModel, fields: URLSearchParams): Partial<Sto
   const selection =
     kind === "branch" && fields.has("key")
       ? model.findBranchByKey(Number(fields.get("key")))
-      : kind && model.findElement(kind, fields.get(kind)!);
+      : kind === "substation"
+        ? findSubstation(model, fields, kind)
+        : kind && model.findElement(kind, fields.get(kind)!);
   return {
     selection,
     focus: selection && [selection],
-    diagramSubstation: model.findElement("substation", fields.get("diagram") ?? "")?.index,
+    diagramSubstation: findSubstation(model, fields, "diagram")?.index,
     ...(kind && !selection ? { error: `The link names a ${kind} that the grid does not have.` } : {}),
   };
 }
@@ -109,6 +125,6 @@ export function followLink(store: Store): void {
     tab: Object.hasOwn(TAB_TITLES, tab) ? (tab as Tab) : getDefaultTab(fields),
     ...resolveElements(store.model, fields),
   });
-  showSource(store, fields);
-  store.showLinkedElements((model) => resolveElements(model, fields));
+  const sourceError = showSource(store, fields);
+  store.showLinkedElements((model) => ({ ...sourceError, ...resolveElements(model, fields) }));
 }

@@ -1,21 +1,18 @@
-"""Open bugs of the console's links. Each is in the README's known issues."""
+"""Links of the console after a model change."""
 
 import dataclasses
 
 import numpy as np
-import pytest
 from playwright.sync_api import expect
 
 from gridtwin.model.tables import select_rows
-from tests.console.conftest import browser, open_page, supervisor
 from tests.console.pages import get_section, get_status, read_version
 from tests.console.test_model_differences import apply_model, live_page, system
 from tests.console.test_workflow import EditedModel
 
-__all__ = ["browser", "live_page", "open_page", "supervisor", "system"]
+__all__ = ["live_page", "system"]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="Z75: a link has the row of a substation")
 def test_a_live_link_keeps_its_substation_after_a_renumbering(live_page, supervisor, system, tmp_path):
     grid, row, url = system.grid, len(system.grid.substations) - 1, live_page.url.partition("#")[0]
     heading = get_section(live_page, "One-line diagram").get_by_role("heading").first
@@ -31,7 +28,6 @@ def test_a_live_link_keeps_its_substation_after_a_renumbering(live_page, supervi
     assert heading.inner_text() == expected
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="Z77: a change of the model clears the alert")
 def test_a_damaged_link_raises_an_alert(live_page, supervisor, system, tmp_path):
     version, grid = read_version(live_page), system.grid
     grid = dataclasses.replace(grid, generators=dataclasses.replace(grid.generators, id=grid.generators.id + 2))
@@ -40,4 +36,4 @@ def test_a_damaged_link_raises_an_alert(live_page, supervisor, system, tmp_path)
     expect(get_status(live_page)).to_contain_text("HISTORY")
     live_page.goto(f"{live_page.url.partition('#')[0]}#whatif=abc")
     expect(get_status(live_page)).to_contain_text("LIVE")
-    expect(live_page.get_by_role("alert").filter(has_text="incomplete or damaged")).to_be_visible(timeout=3000)
+    expect(live_page.get_by_role("alert").filter(has_text="incomplete or damaged")).to_be_visible()
