@@ -82,3 +82,17 @@ Rightly replaced, because the behaviour changed: `sensors_disagree` (Q32), and t
 `test_a_restart_with_a_crew_report_needs_no_archive` failed once under load. Its fixture took a cut right after an append, which two peers can
 commit before the local replica shows it. With that replica's writes delayed by 50 ms, three tests failed. The fixture now waits for the
 entry, and no assertion or limit has changed. A model-run review, by reading, found it as strict.
+
+## Tests changed by the fixes of T6, X52, Q53 and E21
+
+The model-run tests of these fixes read the changes.
+
+| Change | Verdict |
+|---|---|
+| `send_readings` has no flush timer (T6) | No assertion is weaker; only accidental heartbeats are gone |
+| The unmetered cases of `test_load_step_that_is_unlike_a_restoration_leaves_an_opening_observed` are metered (X52) | Justified, because a hidden restoration gives the same readings. Stricter on false values, weaker on unknown ones |
+| The expected failures of Q35, Q36, Q53 and Q61 to Q65 became tests | As strict or stricter. The new tests of Q71, Q73 and Q74 use mocks |
+| Those of E9, E10 and E15 became tests | As strict. The new tests of injection-only sensor plans also pass if everything is unknown |
+| The P13 check accepts status 410 for expired data | Its first form accepted it 60 s early, and was tightened. Unchanged without retention; with it, it assumes the oldest possible keyframe |
+
+Not reviewed: the return of E21's oscillating load to the expected failures, with the undoing of its fix, and the set-up of `test_evidence_fetch.py`.

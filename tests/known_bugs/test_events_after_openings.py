@@ -6,7 +6,7 @@ import pytest
 from gridtwin.model.state import Label
 from tests.estimation.test_dead_buses import assert_opening_is_observed
 from tests.estimation.test_ended_flows import assert_deenergization_keeps_unmetered_branch_doubted
-from tests.estimation.test_input_cards import create_substation_timeline
+from tests.estimation.test_input_cards import create_substation_timeline, fail_input_card
 from tests.estimation.timeline import END_BUSES, GENERATORS, LOADS, SPUR_ID, Timeline, create_ring_system, import_tables
 
 
@@ -98,3 +98,42 @@ def test_load_transfer_before_its_status_scan_leaves_the_closed_branch_observed(
     timeline = create_deadband_timeline(end_buses, loads, {}, (4, 8, 10, 12), "periodic,1")
     timeline.switch_branch(13, False)
     assert timeline.advance(15).breakers["label"][timeline.find_breaker(14, 0)] == Label.OBSERVED
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="X62: an unmetered load's step revokes an opening")
+def test_load_step_at_the_supplying_bus_leaves_a_dead_bus_known():
+    timeline = Timeline(create_ring_system(omitted=("p6", "q6", "p11from", "q11from")))
+    timeline.has_zero_clamp = True
+    timeline.advance(4)
+    timeline.switch_branch(11, False, (1,))
+    timeline.advance(5)
+    timeline.change_load(6, -8)
+    assert (timeline.advance(5).energized["label"] != Label.UNKNOWN).all()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="X67: a hidden restoration waits for the next scan")
+def test_hidden_restoration_before_an_outage_gives_no_lasting_false_value():
+    timeline = Timeline(
+        create_ring_system(substation=(8, 9), omitted=("p8", "q8"), scanned_buses=LOADS, scan_period_s=2)
+    )
+    timeline.has_zero_clamp = True
+    timeline.advance(5.9)
+    timeline.switch_branch(10, False)
+    fail_input_card(timeline, delay_s=2)
+    timeline.advance(5)
+    for branch_id, is_closed, duration_s in ((10, True, 2), (9, False, 2), (9, True, 9)):
+        timeline.switch_branch(branch_id, is_closed)
+        timeline.advance(duration_s)
+    assert not timeline.list_lasting_errors()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="X61: an equal fall of a load cancels a restoration")
+def test_simultaneous_fall_of_a_load_hides_no_restoration():
+    timeline = create_substation_timeline()
+    timeline.switch_branch(10, False)
+    fail_input_card(timeline)
+    timeline.change_load(9, -6)
+    timeline.switch_branch(10, True)
+    timeline.change_load(8, -14)
+    state = timeline.advance(7)
+    assert not timeline.list_errors(timeline.time_s, state)

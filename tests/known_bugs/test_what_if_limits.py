@@ -6,7 +6,7 @@ import pandapower
 import pytest
 
 from tests.whatif.cases import run_actions
-from tests.whatif.networks import create_network, estimate_network, solve_network
+from tests.whatif.networks import create_network, estimate_network, get_final_flow, solve_network
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -48,3 +48,16 @@ def test_a_plant_that_draws_auxiliary_power_loses_only_that(tmp_path):
     model = copy.deepcopy(truth)
     model.sgen["p_mw"] = 80.0
     assert run_actions(*estimate_network(tmp_path, model, solve_network(truth)), [("lose_branch", 0)]).lost_mw < 5
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="Z78: only a pair of couplers keeps its split")
+def test_the_loss_of_one_of_three_couplers_keeps_the_split_of_the_others(tmp_path):
+    truth = create_network(4, (0, 1), (1, 2), (1, 2), (1, 2), (2, 3))
+    truth.line.loc[[1, 2, 3], ["r_ohm_per_km", "x_ohm_per_km"]] = [[0, 0.001], [0, 0.002], [0, 0.006]]
+    pandapower.create_ext_grid(truth, 0)
+    pandapower.create_load(truth, 3, 200, 10)
+    model = copy.deepcopy(truth)
+    model.line.loc[[1, 2, 3], "x_ohm_per_km"] = 0.0
+    system, state = estimate_network(tmp_path, model, solve_network(truth))
+    result = run_actions(system, state, [("lose_branch", 1)])
+    assert get_final_flow(system, state, result, 2) == pytest.approx(150, abs=5)
