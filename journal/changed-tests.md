@@ -91,8 +91,10 @@ The model-run tests of these fixes read the changes.
 |---|---|
 | `send_readings` has no flush timer (T6) | No assertion is weaker; only accidental heartbeats are gone |
 | The unmetered cases of `test_load_step_that_is_unlike_a_restoration_leaves_an_opening_observed` are metered (X52) | Justified, because a hidden restoration gives the same readings. Stricter on false values, weaker on unknown ones |
-| The expected failures of Q35, Q36, Q53 and Q61 to Q65 became tests | As strict or stricter. The new tests of Q71, Q73 and Q74 use mocks |
+| The expected failures of Q35, Q36, Q53 and Q61 to Q65 became tests | Q53's test waits for the scan; the immediate case remains an expected failure. Q65's resent one more reading, and its original case is restored. The others are as strict. The new tests of Q71, Q73 and Q74 use mocks |
 | Those of E9, E10 and E15 became tests | As strict. The new tests of injection-only sensor plans also pass if everything is unknown |
 | The P13 check accepts status 410 for expired data | Its first form accepted it 60 s early, and was tightened. Unchanged without retention; with it, it assumes the oldest possible keyframe |
 
-Not reviewed: the return of E21's oscillating load to the expected failures, with the undoing of its fix, and the set-up of `test_evidence_fetch.py`.
+A further model-run review read all changes from a3682da to e259c57. The return of E21's oscillating load to the expected failures, and the
+set-up of `test_evidence_fetch.py`, are not laxer. J33's pause had grown from 2 to 20 s; both are now tested. docs/labels.md promises less in two places,
+as costs of fixes: X52's unknown buses, and H9's later listing of a rejected sensor. Both are known issues.

@@ -283,11 +283,12 @@ def test_a_period_stays_open_after_an_undecided_sample_and_a_restart(
     assert list_qualities(clock, batch, stamp) == [expected]
 
 
-async def test_a_pause_after_an_undecided_sample_is_judged_after_a_restart(shard, gateway_machine):
+@pytest.mark.parametrize("pause_s", [2, 20])
+async def test_a_pause_after_an_undecided_sample_is_judged_after_a_restart(shard, gateway_machine, pause_s):
     async with shard.create_client(clock=gateway_machine, spool_directory=shard.spool_directory) as client:
         client.disconnect()
         client._clock.record_cluster_time(get_system_time_us(), get_monotonic_time_us() - 1_500_000)
-        pause_machine(gateway_machine, 20)
+        pause_machine(gateway_machine, pause_s)
         client.report("v", 1.0)
     await replay_spool(shard, gateway_machine)
     assert read_qualities(shard) == {1: SLOW}

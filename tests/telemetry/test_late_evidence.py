@@ -115,8 +115,8 @@ async def test_a_future_reading_stays_void_after_a_move(cluster):
 
 
 @pytest.mark.parametrize("trigger", ["move_gateways", "restart_node"])
-@pytest.mark.parametrize("reading_count", [6, 9])
-async def test_the_late_end_of_chatter_does_not_settle_a_dispute(shard, trigger, reading_count):
+@pytest.mark.parametrize(("reading_count", "has_late_closing"), [(6, True), (9, True), (9, False)])
+async def test_the_late_end_of_chatter_does_not_settle_a_dispute(shard, trigger, reading_count, has_late_closing):
     await shard.publish_versions(2)
     shard.add_reading(("cb-second", 2, CLOSED))
     await shard.publish_versions(2)
@@ -126,7 +126,8 @@ async def test_the_late_end_of_chatter_does_not_settle_a_dispute(shard, trigger,
         shard.add_reading(("cb-second", 6 + index / 10, (CLOSED, OPEN)[index % 2]))
     await shard.publish_versions(45)
     getattr(shard, trigger)()
-    shard.add_reading(("cb-second", 6.8, CLOSED))
+    if has_late_closing:
+        shard.add_reading(("cb-second", 6.8, CLOSED))
     shard.add_reading(("cb-second", 6.9, OPEN))
     assert await shard.publish_versions(3) == (False, False)
 
