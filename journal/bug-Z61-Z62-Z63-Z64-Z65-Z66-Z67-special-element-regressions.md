@@ -14,8 +14,8 @@
 
 **The rest of Z64.** An islanded pump with a rating kept its island energized. The fix of Z76 covers it.
 
-**Open: Z63.** The loss still includes the scheduled load, and no variant omits it. No reading can tell the two states apart; a variant
-without that load has not been tried. Its test is in tests/known_bugs/test_what_if_limits.py.
+**The rest of Z63.** No reading can tell the two states apart, so the main cascade keeps the schedules. The lighter variant now omits the load that
+storage supplies, so `outcome_range` covers both. The tests are in tests/whatif/test_ambiguous_inputs.py.
 
 **Test.** tests/whatif/test_special_elements.py and tests/console/test_model_differences.py.
 

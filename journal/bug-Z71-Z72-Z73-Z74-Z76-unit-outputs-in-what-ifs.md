@@ -13,9 +13,10 @@
 
 **Unchanged.** A slack unit with a finite capacity counts as load while it absorbs power, because it can be a pump.
 
-**Open: Z73.** A plant that is scheduled at 80 MW and draws 3 MW loses 83 MW, because `divide_injections` keeps the schedule and assumes a load.
-That rule also serves a bus whose load has no schedule, and its inputs do not distinguish the two. No change has been tried.
-Its test is in tests/known_bugs/test_what_if_limits.py.
+**Z73.** A plant that was scheduled at 80 MW and drew 3 MW lost 83 MW, or supplied an island with a reserve that it did not have: `divide_injections`
+kept the schedule and assumed a load. The units of a bus that draws more than its scheduled load, but at most 20% of their schedules, now have neither
+output nor reserve. The readings also fit an unscheduled load of 83 MW, so on either side of that limit a variant takes the other division.
+The tests are in tests/whatif/test_ambiguous_inputs.py.
 
 **Test.** tests/whatif/test_special_elements.py.
 

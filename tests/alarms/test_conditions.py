@@ -289,3 +289,21 @@ def test_a_breaker_keeps_its_alarm_when_its_first_status_sensor_gets_another_id(
     grid.state.breakers["flags"][0] = 0
     assert [(item.key, bool(item.ended_at)) for item in grid.advance(20)] == [(raised.key, True)]
     assert raise_conflict(0).key == raised.key
+
+
+def test_an_alarm_does_not_follow_its_sensor_to_another_breaker(grid):
+    """The first breaker is replaced by one on another branch, which gets its status sensor."""
+    grid.state.breakers["flags"][0] = ValueFlag.CONFLICT
+    (raised,) = grid.advance(5)
+    elements = describe_elements(grid.system, describe_model(grid.system))
+    elements["breaker"].branch_ends[0] = ("another branch", 0)
+    previous, grid.tracker = grid.tracker, ConditionTracker(grid.system, elements, [raised])
+    grid.tracker.inherit_timers(previous)
+    changed = grid.advance(5)
+    # An equal key would give the new alarm the shelving of the ended one.
+    assert [(item.key == raised.key, item.element_id, bool(item.ended_at)) for item in changed] == [
+        (True, -1, True),
+        (False, raised.element_id, False),
+    ]
+    grid.tracker = ConditionTracker(grid.system, elements, changed)
+    assert grid.advance(20) == []

@@ -1,12 +1,15 @@
 """An API node's dispatcher, against workers that give scripted replies."""
 
 import asyncio
+import contextlib
 import inspect
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 
+from gridtwin.api.routes.what_if import JobParameters, cancel_what_if, submit_what_if
+from gridtwin.api.routing import Call
 from gridtwin.errors import UnavailableError
 from gridtwin.protocol.what_if import Action, WhatIfRequest
 from gridtwin.whatif.dispatch import WhatIfDispatcher
@@ -110,6 +113,28 @@ async def test_cancellation_holds_when_the_worker_of_the_job_is_reachable_again(
     assert (await dispatcher.wait_for_job(REQUEST, "operator", 0)).status == "cancelled"
     owner.call.side_effect = call_handler
     assert (await dispatcher.wait_for_job(REQUEST, "operator", 0)).status == "cancelled"
+
+
+async def test_an_abandoned_request_does_not_undo_a_later_one():
+    answers = create_answers()
+    answers.get_answer.return_value = None
+    dispatcher = create_dispatcher(start_idle_worker(load_unlimited_system("case14")), answers=answers)
+    get_manifest = AsyncMock(return_value=SimpleNamespace(version=1, as_of_us=0))
+    services = MagicMock(what_ifs=dispatcher, find_manifest=get_manifest, reader=MagicMock(get_manifest=get_manifest))
+    connected, abandoned = (
+        Call(SimpleNamespace(transport=transport), services, SimpleNamespace(name="operator"))
+        for transport in (SimpleNamespace(is_closing=lambda: False), None)
+    )
+    parameters = JobParameters(id=REQUEST.compute_id())
+    await submit_what_if(connected, REQUEST)
+    await cancel_what_if(connected, parameters)
+    with contextlib.suppress(UnavailableError):
+        await submit_what_if(abandoned, REQUEST)
+    assert (await dispatcher.wait_for_job(REQUEST, "operator", 0)).status == "cancelled"
+    await submit_what_if(connected, REQUEST)
+    with contextlib.suppress(UnavailableError):
+        await cancel_what_if(abandoned, parameters)
+    assert (await dispatcher.wait_for_job(REQUEST, "operator", 0)).status == "queued"
 
 
 async def test_burst_delays_the_admission_of_another_owner_by_one_job():

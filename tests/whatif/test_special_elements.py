@@ -7,6 +7,7 @@ import pandas as pd
 import pytest
 from pandapower.control.util.auxiliary import create_q_capability_characteristics_object
 
+from gridtwin.errors import InvalidInputError
 from gridtwin.offline import estimate_files
 from tests.whatif.cases import run_actions
 from tests.whatif.networks import (
@@ -96,6 +97,18 @@ def test_a_capability_curve_limits_reactive_power(tmp_path):
     create_q_capability_characteristics_object(model)
     system, _ = estimate_network(tmp_path, model)
     assert system.grid.generators.max_q_mvar.min() == pytest.approx(25)
+
+
+def test_the_error_for_an_empty_curve_point_names_the_curve(tmp_path):
+    truth = create_parallel_network(70, 5)
+    model = copy.deepcopy(truth)
+    curve = {"id_q_capability_characteristic": 0, "curve_style": "straightLineYValues"}
+    pandapower.create_gen(model, 1, 20, reactive_capability_curve=True, **curve)
+    columns = {"id_q_capability_curve": 0, "p_mw": [0.0, float("nan")], "q_min_mvar": -25.0, "q_max_mvar": 30.0}
+    model["q_capability_curve_table"] = pd.DataFrame(columns)
+    create_q_capability_characteristics_object(model)
+    with pytest.raises(InvalidInputError, match="q_capability_characteristic 0: a point has p_mw=nan"):
+        estimate_network(tmp_path, model, solve_network(truth))
 
 
 def test_a_radial_coupler_does_not_change_the_split_of_a_loop(tmp_path):

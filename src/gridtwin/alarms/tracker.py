@@ -40,12 +40,15 @@ class _KindTracker:
         self._worst = np.full(len(elements.keys), np.nan)
         self._breaker_keys: dict[int, str] = {}
         """The key of each breaker's listed condition, by row. It may contain an earlier ID."""
+        self._adopted_keys: set[str] = set()
+        """Of all listed conditions of breakers, also of removed ones. Reusing a key would inherit its shelving."""
 
     def _match_breakers(
-        self, conditions: Sequence[Condition], successor_rows: Mapping[int | str, int]
+        self, conditions: Sequence[Condition], successor_rows: Mapping[int | str, int | None]
     ) -> dict[str, int]:
         """Return the row of each condition's key. No two conditions get the same row."""
         rows = {element_id: row for row, element_id in enumerate(self.elements.ids)} | dict(successor_rows)
+        self._adopted_keys = {condition.key for condition in conditions}
         for condition in sorted(
             conditions, key=lambda item: (item.element_id not in successor_rows, bool(item.ended_at))
         ):
@@ -57,12 +60,12 @@ class _KindTracker:
         if row in self._breaker_keys:
             return self._breaker_keys[row]
         key = f"{self.kind}/{self.elements.keys[row]}"
-        while key in self._breaker_keys.values():  # Another breaker had this ID when its condition was raised.
+        while key in self._adopted_keys:  # Another breaker had this ID when its condition was raised.
             key += f"/{row}"
         return key
 
     def adopt_conditions(
-        self, conditions: Sequence[Condition], as_of_us: int, successor_rows: Mapping[int | str, int]
+        self, conditions: Sequence[Condition], as_of_us: int, successor_rows: Mapping[int | str, int | None]
     ) -> Iterator[Condition]:
         """Continue the active ones of `conditions`, and yield all that the model has renamed or removed."""
         if not conditions:
@@ -164,8 +167,8 @@ class ConditionTracker:
         self._causes = CauseFinder(system, elements)
         self._kinds = {kind: _KindTracker(kind, elements[rule.element_kind]) for kind, rule in RULES.items()}
         self._inherited = active
-        self._successor_rows: dict[int | str, int] = {}
-        """The row of each breaker, by its ID in the previous tracker's model."""
+        self._successor_rows: dict[int | str, int | None] = {}
+        """The row of each breaker, by its ID in the previous tracker's model; None if the breaker was removed."""
         self._as_of_us: int | None = None
         self._version = 0
         self._injection_remaining_us = np.zeros(len(elements["bus"].keys), np.int64)
@@ -181,7 +184,8 @@ class ConditionTracker:
             tracker.timers[rows] = previous._kinds[kind].timers[previous_rows]
         rows, previous_rows = matches["breaker"]
         previous_ids = [previous.elements["breaker"].ids[row] for row in previous_rows.tolist()]
-        self._successor_rows = dict(zip(previous_ids, rows.tolist(), strict=True))
+        self._successor_rows = dict.fromkeys(previous.elements["breaker"].ids)
+        self._successor_rows.update(zip(previous_ids, rows.tolist(), strict=True))
         rows, previous_rows = matches["bus"]
         self._injection_remaining_us[rows] = previous._injection_remaining_us[previous_rows]
         rows, previous_rows = matches["gateway"]

@@ -16,7 +16,7 @@ from aiohttp import web
 
 from gridtwin.api.limits import INTERACTIVE, MAX_BODY_BYTES
 from gridtwin.api.validation import describe_validation_error
-from gridtwin.errors import AuthenticationError, InvalidInputError
+from gridtwin.errors import AuthenticationError, InvalidInputError, UnavailableError
 from gridtwin.runtime.credentials import PersonRole, Principal
 from gridtwin.runtime.rate_limits import RateLimit
 
@@ -45,6 +45,11 @@ class Call:
     def require_valid_credential(self) -> None:
         """Call this after a wait, during which the caller's credential may have been revoked."""
         self.services.access.credentials.require_not_revoked(self.principal)
+
+    def require_connection(self) -> None:
+        """Raise if the client has closed the connection, as it does once another node has answered its request."""
+        if self.request.transport is None or self.request.transport.is_closing():
+            raise UnavailableError("the client has closed the connection")
 
 
 def _is_list(annotation: Any) -> bool:

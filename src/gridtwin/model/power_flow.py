@@ -127,10 +127,10 @@ def solve_linear_flows(
 
     The lowest vertex of each component has x = 0 and takes the component's imbalance.
     """
-    return np.asarray(_factorize_laplacian(len(injection), first, second, weight).solve(injection))
+    return np.asarray(factorize_laplacian(len(injection), first, second, weight).solve(injection))
 
 
-def _factorize_laplacian(vertex_count: int, first: NDArray[Any], second: NDArray[Any], weight: FloatArray) -> SuperLU:
+def factorize_laplacian(vertex_count: int, first: NDArray[Any], second: NDArray[Any], weight: FloatArray) -> SuperLU:
     grounding = np.zeros(vertex_count)
     grounding[np.unique(find_components(vertex_count, first, second)[1], return_index=True)[1]] = 1e12
     laplacian = _assemble_matrix(first, second, np.stack([weight, -weight, -weight, weight]), grounding)
@@ -148,7 +148,7 @@ class CouplerNetwork:
         self._sides, self._branches = np.nonzero(np.isin(ends, self._buses))
         self._end_positions = np.searchsorted(self._buses, ends[self._sides, self._branches]).astype(np.int32)
         if len(rows):
-            self._factor = _factorize_laplacian(len(self._buses), self._first, self._second, np.ones(len(rows)))
+            self._factor = factorize_laplacian(len(self._buses), self._first, self._second, np.ones(len(rows)))
 
     def set_flows(self, grid: Grid, voltage: ComplexArray, injection_mva: ComplexArray, flow_mva: ComplexArray) -> None:
         """Complete `flow_mva`, of shape (2, branch_count), from the flows of all other branches."""

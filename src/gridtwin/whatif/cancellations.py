@@ -3,6 +3,8 @@
 Answers are write-once, so each cancellation and each later submission adds a numbered key. An odd count is cancelled.
 """
 
+from collections.abc import Callable
+
 from gridtwin.versions.answers import AnswerStore
 
 
@@ -21,7 +23,14 @@ async def is_job_cancelled(answers: AnswerStore, job_id: str) -> bool:
     return await _count_changes(answers, job_id) % 2 == 1
 
 
-async def set_job_cancelled(answers: AnswerStore, job_id: str, is_cancelled: bool) -> None:
+async def set_job_cancelled(
+    answers: AnswerStore, job_id: str, is_cancelled: bool, require_connection: Callable[[], None] = lambda: None
+) -> None:
+    """`require_connection` raises if the caller has abandoned its request, which must not undo a later one.
+
+    It runs after the changes are counted, so the request was still pending when the last of them was made.
+    """
     count = await _count_changes(answers, job_id)
     if count % 2 != is_cancelled:
+        require_connection()
         await answers.put_answer(_get_change_key(job_id, count), b"cancelled" if is_cancelled else b"submitted")

@@ -13,7 +13,7 @@ from gridtwin.model.grid import compute_rated_flows
 from gridtwin.protocol.what_if import Cause, Step
 from gridtwin.whatif.actions import Outage
 from gridtwin.whatif.case import Case
-from gridtwin.whatif.coupler_loops import scale_circulating_flows
+from gridtwin.whatif.coupler_loops import CouplerSplit, balance_unknown_couplers, fit_coupler_split, split_coupler_flows
 from gridtwin.whatif.equilibrium import Relief, Solution, find_equilibrium, get_branch_ends, shed_load, solve_case
 from gridtwin.whatif.network import TOLERANCE_PU
 
@@ -43,6 +43,10 @@ class BaseCase:
     @cached_property
     def flow_mva(self) -> ComplexArray:
         return np.asarray(self.solution.flow_mva + self.case.offset_mva)
+
+    @cached_property
+    def coupler_split(self) -> CouplerSplit:
+        return fit_coupler_split(self.case, self.flow_mva)
 
 
 def _find_carrying(case: Case, solution: Solution) -> BoolArray:
@@ -90,6 +94,7 @@ def solve_base_case(case: Case, published_mva: ComplexArray) -> BaseCase:
         max_q_mvar=np.maximum(generators.max_q_mvar, q_mvar),
     )
     offset_mva = np.nan_to_num(published_mva - solution.flow_mva)
+    balance_unknown_couplers(case, published_mva, offset_mva)
     case.offset_mva = offset_mva * _find_carrying(case, solution)
     return BaseCase(case, solution, published_mva, offset_mva)
 
@@ -156,7 +161,7 @@ def run_cascade(base: BaseCase, outage: Outage) -> Iterator[Outcome]:
         if steps or outage != Outage():
             # Switching can move voltages far, so divergence after the actions proves no collapse.
             solution = find_equilibrium(case, previous, relief, base.case.voltage_pu, allow_cold_start=not steps)
-            solution = scale_circulating_flows(case, base.solution, solution)
+            solution = split_coupler_flows(case, base.coupler_split, base.solution, solution)
         is_lost = previous.is_energized & ~solution.is_energized
         unit_mw = np.maximum(-case.generators.p_mw[was_consuming & is_lost[case.generators.bus_index]], 0).sum()
         load_mw = (np.maximum(case.load_mva.real[is_lost], 0) + case.netted_load_mw[is_lost]).sum()

@@ -118,6 +118,8 @@ class Assumptions:
     injection_mva: ComplexArray
     output_range_mw: FloatArray
     """Shape (2, generator_count): the lowest and the highest output that fit the injection of the generator's bus."""
+    alternative_change_mw: FloatArray
+    """See `Division.alternative_change_mw`."""
     is_generator_idle: BoolArray
     """Where a generator without a known status is assumed offline because its bus, or its DC line, has no power."""
     is_generator_started: BoolArray
@@ -211,7 +213,8 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
     # A consuming unit that is scheduled at its largest consumption is a pump: it can be shed, but cannot reverse.
     is_pumping = np.maximum(generators.p_mw, division.generators.p_mw + np.nan_to_num(tolerance[bus, 0])) < 0
     is_pumping &= (generators.p_mw <= generators.min_p_mw) & ~buses.is_slack[bus]
-    capped_rows = np.union1d(np.flatnonzero(is_started), np.flatnonzero(is_pumping & (generators.max_p_mw > 0)))
+    is_consuming = is_pumping | division.is_stopped
+    capped_rows = np.union1d(np.flatnonzero(is_started), np.flatnonzero(is_consuming & (generators.max_p_mw > 0)))
     sources.max_p_mw[capped_rows] = sources.p_mw[capped_rows]
     setpoint, published_pu = sources.voltage_setpoint_pu, magnitude[sources.bus_index]
     sources = replace(sources, voltage_setpoint_pu=np.where(np.isnan(setpoint + published_pu), setpoint, published_pu))
@@ -238,7 +241,7 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
         reactive_limit=np.zeros(len(sources), np.int8),
         release_count=np.zeros(len(sources), np.int8),
         can_supply_island=np.pad(
-            _find_suppliers(generators, buses.is_slack, is_pumping, network), (0, len(regulators))
+            _find_suppliers(generators, buses.is_slack, is_consuming, network), (0, len(regulators))
         ),
         held_angle_rad=np.where(is_external & ~np.isnan(setpoint), np.deg2rad(angle_deg[sources.bus_index]), np.nan),
         reactive_bias_mvar=compute_reactive_biases(sources, network.structure.bus_node, is_unknown[:, 1]),
@@ -255,6 +258,7 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
         is_unknown[:, 0] | is_unknown[:, 1],
         injection,
         np.pad(division.output_range_mw, ((0, 0), (0, len(regulators)))),
+        np.pad(division.alternative_change_mw, (0, len(regulators))),
         is_idle,
         is_started,
         _find_hidden_generators(grid, state) & ~is_idle,
@@ -297,14 +301,16 @@ def _choose_positions(
     return is_closed & ~is_isolating, is_assumed | is_isolating, is_reported, is_isolating
 
 
-def _find_suppliers(generators: Generators, is_slack: BoolArray, is_pumping: BoolArray, network: Network) -> BoolArray:
-    """Return the regulating units with active capacity: not condensers, pumps or the terminals of DC lines.
+def _find_suppliers(
+    generators: Generators, is_slack: BoolArray, is_consuming: BoolArray, network: Network
+) -> BoolArray:
+    """Return the regulating units with active capacity: not condensers, pumps, stopped plants or DC terminals.
 
     In an island that the version shows running without such a unit, its other regulating ones count.
     """
     is_regulating = generators.is_in_service & ~np.isnan(generators.voltage_setpoint_pu)
     has_capacity = (np.maximum(generators.max_p_mw, generators.p_mw) > 0) | is_slack[generators.bus_index]
-    is_supplier = is_regulating & has_capacity & ~is_pumping & ~(generators.dc_line_number > 0)
+    is_supplier = is_regulating & has_capacity & ~is_consuming & ~(generators.dc_line_number > 0)
     island = network.bus_island[generators.bus_index]
     has_supplier = np.bincount(island, is_supplier, network.island_count) > 0
     return np.asarray(is_supplier | (is_regulating & ~has_supplier[island]))
@@ -359,7 +365,10 @@ def _find_idle_generators(grid: Grid, state: State, bus_island: IndexArray) -> B
     an energized island. A DC terminal whose own output the version does not show stops with the other terminal.
     """
     generators, buses = grid.generators, np.arange(len(grid.buses), dtype=np.int32)
-    is_bus_idle = estimate_generation(grid, buses, state.buses, sum_scheduled_generation(grid)).is_idle
+    scheduled_mw = sum_scheduled_generation(grid)
+    generation = estimate_generation(grid, buses, state.buses, scheduled_mw)
+    # With a large sigma, the generation can fit both zero and the schedule. The nearer one holds.
+    is_bus_idle = generation.is_idle & ~((scheduled_mw > 0) & (generation.p_mw > scheduled_mw / 2))
     is_idle = generators.is_in_service & (is_bus_idle & ~grid.buses.is_slack)[generators.bus_index]
     is_idle &= generators.min_p_mw >= 0
     has_status = _find_known_statuses(generators, state)

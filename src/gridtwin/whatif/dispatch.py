@@ -5,7 +5,7 @@ unless it is cancelled.
 import asyncio
 import time
 from collections import OrderedDict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 from weakref import WeakValueDictionary
@@ -60,11 +60,13 @@ class WhatIfDispatcher:
             self._next_admission_s = admission_s + ADMISSION_INTERVAL_S
             await asyncio.sleep(admission_s - now_s)
 
-    async def submit_job(self, request: WhatIfRequest, owner: str) -> WhatIfProgress:
+    async def submit_job(
+        self, request: WhatIfRequest, owner: str, require_connection: Callable[[], None] = lambda: None
+    ) -> WhatIfProgress:
         """Validate, queue and store `request`, whose version is set. A cancelled or failed job runs again."""
         job_id = request.compute_id()
         replies = await self._ask_workers(GetWhatIfProgress(job_id))
-        await set_job_cancelled(self._answers, job_id, False)
+        await set_job_cancelled(self._answers, job_id, False, require_connection)
         _, progress = await _find_or_submit_job(replies, _PRECEDENCE[:3], SubmitWhatIf(request, owner))
         # Every worker records a cancellation. That record would become the job's status if its new worker died.
         calls = (
@@ -127,8 +129,8 @@ class WhatIfDispatcher:
             replies = await self._ask_workers(CancelWhatIf(job_id))
         return await _find_or_submit_job(replies, _PRECEDENCE, SubmitWhatIf(request, owner))
 
-    async def cancel_job(self, job_id: str) -> None:
-        await set_job_cancelled(self._answers, job_id, True)
+    async def cancel_job(self, job_id: str, require_connection: Callable[[], None] = lambda: None) -> None:
+        await set_job_cancelled(self._answers, job_id, True, require_connection)
         await self._ask_workers(CancelWhatIf(job_id))
 
     async def list_switched_breakers(self, version: int) -> list[str]:

@@ -22,6 +22,7 @@ from gridtwin.protocol import what_if as wire
 from gridtwin.whatif.actions import Outage
 from gridtwin.whatif.cascade import MAX_STEP_COUNT, BaseCase, Outcome, get_rating_voltages, run_cascade, solve_base_case
 from gridtwin.whatif.case import Assumptions, Case, build_case, get_published_flows
+from gridtwin.whatif.coupler_loops import find_ring_couplers
 from gridtwin.whatif.equilibrium import Solution, compute_reactive_tolerances, expand_neighbourhood, get_branch_ends
 from gridtwin.whatif.setpoints import restore_limited_setpoints
 from gridtwin.whatif.variants import is_outcome_different, plan_variants, run_variant
@@ -98,16 +99,19 @@ def run_study(
     output_changes_mw = _describe_outputs(result, base, outage, outcome, assumed)
     _describe_assumptions(result, system, assumed, is_supplied, is_load_relevant)
     _warn_of_sources(result, base, first, outcome)
+    is_netted_load_lost = (case.netted_load_mw > 0) & base.solution.is_energized & ~outcome.solution.is_energized
+    unknown_inputs = is_load_relevant, is_end_relevant, output_changes_mw, is_netted_load_lost
     with ThreadPoolExecutor() as pool:
-        plans = plan_variants(system, state, base, outcome, is_load_relevant, is_end_relevant, output_changes_mw)
+        plans = plan_variants(system, state, base, outcome, *unknown_inputs)
         futures = [pool.submit(run_variant, plan, state, base, outage, report_step) for plan in plans]
         variants = [future.result() for future in futures]
-    has_unknown_inputs = is_load_relevant.any() or is_end_relevant.any() or output_changes_mw.any()
+    has_unknown_inputs = any(values.any() for values in unknown_inputs)
     if variants and (has_unknown_inputs or any(is_outcome_different(variant, outcome) for variant in variants)):
         losses_mw = [outcome.lost_mw, *(item.lost_mw for item in variants if item.lost_mw is not None)]
         result.outcome_range = wire.OutcomeRange(min(losses_mw), max(losses_mw), variants)
         cause = (
-            f"{is_load_relevant.sum()} unknown injections, {is_end_relevant.sum()} unknown breakers and "
+            f"{(is_load_relevant | is_netted_load_lost).sum()} unknown injections, "
+            f"{is_end_relevant.sum()} unknown breakers and "
             f"{output_changes_mw.any(axis=0).sum()} unknown generator outputs"
             if has_unknown_inputs
             else "errors within the version's sigmas"
@@ -255,6 +259,11 @@ def _describe_outcome(
     is_loading_changed = np.abs(loading_percent - base_percent) > MIN_LOADING_CHANGE_PERCENT
     rows = np.flatnonzero((change_mva > MIN_FLOW_CHANGE_PU * grid.base_mva) | is_loading_changed)
     result.flow_change_count = len(rows)
+    if ring_count := np.isin(find_ring_couplers(grid, outcome.is_carrying), rows).sum():
+        result.warnings.append(
+            f"The flow changes in {ring_count} couplers that lie on a ring. The version does not determine their "
+            "impedances, so the split is that of the most nearly equal ones that fit it."
+        )
     rows = rows[np.argsort(-change_mva[rows], kind="stable")[:MAX_FLOW_CHANGE_COUNT]]
     published = state.branches[rows, 0]
     columns = (grid.branches.id[rows].tolist(), published["value"].tolist(), published["label"].tolist())
@@ -351,6 +360,9 @@ def _describe_outputs(
             "their loss is not simulated."
         )
     change_mw = (range_mw - generators.p_mw) * (is_assumed & is_tripped)
+    change_mw[:, rows] += np.sort(
+        [np.zeros(len(rows)), assumed.alternative_change_mw[rows] * ~is_tripped[rows]], axis=0
+    )
     return np.asarray(change_mw * (np.abs(change_mw) > resolution_mw))
 
 

@@ -29,6 +29,8 @@ class VariantPlan:
     """Each (side, branch) whose assumed position is reversed."""
     output_change_mw: FloatArray
     """For each generator. The injection of its bus stays."""
+    is_netted_load_omitted: BoolArray
+    """The buses at which `Case.netted_load_mw` is 0."""
     error_sign: int
     """The direction, -1 or 1, in which the published values move within their sigmas."""
 
@@ -41,6 +43,7 @@ def plan_variants(
     is_load_relevant: BoolArray,
     is_end_relevant: BoolArray,
     output_changes_mw: FloatArray,
+    is_netted_load_lost: BoolArray,
 ) -> list[VariantPlan]:
     """Plan a lighter and a heavier case. Each changes the unknown loads, positions, outputs and errors together.
 
@@ -62,12 +65,16 @@ def plan_variants(
             changes.append(f"{_describe_end(system, branches[switched[0]], sides[switched[0]])} open")
         if output_change_mw.any():
             changes.append(f"output of the lost generators {output_change_mw.sum():+.1f} MW")
+        if (is_omitted := is_netted_load_lost & (sign < 0)).any():
+            changes.append("no discharging storage at the lost buses")
         if has_errors:
             changes.append(f"flows {sign * FLOW_ERROR_SIGMAS:+.0f} sigma and injections within their sigmas")
         if changes:
             ends = tuple(zip(sides[switched].tolist(), branches[switched].tolist(), strict=True))
             description = ", ".join(changes)
-            plans.append(VariantPlan(description, 1 + load_change, is_load_relevant, ends, output_change_mw, sign))
+            plans.append(
+                VariantPlan(description, 1 + load_change, is_load_relevant, ends, output_change_mw, is_omitted, sign)
+            )
     return plans
 
 
@@ -84,6 +91,7 @@ def run_variant(
 ) -> Variant:
     case = base.case.copy()
     case.scale_loads(plan.is_scaled, plan.load_scale)
+    case.netted_load_mw[plan.is_netted_load_omitted] = 0
     case.generators.p_mw[:] += plan.output_change_mw
     case.load_mva += np.bincount(case.generators.bus_index, plan.output_change_mw, len(case.load_mva))
     # The fixed seed makes the result repeatable, and gives the two variants opposite errors.

@@ -81,7 +81,8 @@ async def submit_what_if(call: Call, body: WhatIfRequest) -> WhatIfJob:
     if (result := await dispatcher.read_result(request.compute_id())) is not None:
         await dispatcher.store_request(request)
         return await _describe_job(call, request, WhatIfProgress("done", 0), result)
-    return await _describe_job(call, request, await dispatcher.submit_job(request, call.principal.name), None)
+    progress = await dispatcher.submit_job(request, call.principal.name, call.require_connection)
+    return await _describe_job(call, request, progress, None)
 
 
 @routes.add("GET", "/v1/what-ifs/{id}")
@@ -101,5 +102,5 @@ async def cancel_what_if(call: Call, parameters: JobParameters) -> WhatIfJob:
     dispatcher = call.services.what_ifs
     await dispatcher.read_request(parameters.id)
     call.require_valid_credential()
-    await dispatcher.cancel_job(parameters.id)
+    await dispatcher.cancel_job(parameters.id, call.require_connection)
     return await get_what_if(call, WaitParameters(id=parameters.id))

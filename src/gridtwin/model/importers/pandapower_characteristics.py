@@ -83,6 +83,11 @@ def tabulate_capability_curves(network: Network, first_generator_id: int) -> Cap
         (curve_row,) = unit.find_references("id_q_capability_characteristic", curves.name, curves.id)
         splines = [curves.get_objects(f"q_{bound}_characteristic")[curve_row] for bound in ("min", "max")]
         p_mw = np.unique(np.concatenate([_decode_spline(spline)[2] for spline in splines]))
+        if not np.isfinite(p_mw).all():
+            raise InvalidInputError(
+                f"{curves.name} {curves.id[curve_row]}: a point has p_mw={p_mw[~np.isfinite(p_mw)][0]}; "
+                "expected a finite number in each row of q_capability_curve_table"
+            )
         points = apply_capability_curves(rows.select(np.full(len(p_mw), row)).with_numbers("p_mw", p_mw), network)
         ids = points.get_numbers("bus").astype(np.int64), np.full(len(p_mw), first_generator_id + row, np.int64)
         limits = points.get_numbers("min_q_mvar", -UNLIMITED_MW), points.get_numbers("max_q_mvar", UNLIMITED_MW)

@@ -1,0 +1,135 @@
+"""What-ifs on inputs that a version determines only indirectly: couplers' impedances and the division of injections."""
+
+import copy
+
+import pandapower
+import pytest
+
+from tests.whatif.cases import run_actions
+from tests.whatif.networks import create_network, estimate_network, get_final_flow, solve_network
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+def test_a_bus_whose_load_and_storage_are_off_loses_nothing(tmp_path):
+    truth = create_network(3, (0, 1), (0, 2))
+    pandapower.create_ext_grid(truth, 0)
+    pandapower.create_load(truth, 2, 20, 5)
+    model = copy.deepcopy(truth)
+    pandapower.create_load(model, 1, 60, 5)
+    pandapower.create_storage(model, 1, -50, 100)
+    result = run_actions(*estimate_network(tmp_path, model, solve_network(truth)), [("lose_branch", 0)])
+    assert result.lost_mw < 5 or result.outcome_range is not None
+
+
+def test_a_plant_that_draws_auxiliary_power_loses_only_that(tmp_path):
+    truth = create_network(2, (0, 1))
+    pandapower.create_ext_grid(truth, 0)
+    pandapower.create_sgen(truth, 1, -3)
+    model = copy.deepcopy(truth)
+    model.sgen["p_mw"] = 80.0
+    assert run_actions(*estimate_network(tmp_path, model, solve_network(truth)), [("lose_branch", 0)]).lost_mw < 5
+
+
+def test_the_loss_of_one_of_three_couplers_keeps_the_split_of_the_others(tmp_path):
+    truth = create_network(4, (0, 1), (1, 2), (1, 2), (1, 2), (2, 3))
+    truth.line.loc[[1, 2, 3], ["r_ohm_per_km", "x_ohm_per_km"]] = [[0, 0.001], [0, 0.002], [0, 0.006]]
+    pandapower.create_ext_grid(truth, 0)
+    pandapower.create_load(truth, 3, 200, 10)
+    model = copy.deepcopy(truth)
+    model.line.loc[[1, 2, 3], "x_ohm_per_km"] = 0.0
+    system, state = estimate_network(tmp_path, model, solve_network(truth))
+    result = run_actions(system, state, [("lose_branch", 1)])
+    assert get_final_flow(system, state, result, 2) == pytest.approx(150, abs=5)
+
+
+def estimate_couplers(directory, couplers, reactances_ohm, omitted_sensors=()):
+    """Return the true network, its system and its state. The first lines are `couplers`, among buses 1 to 3."""
+    truth, rows = create_network(5, *couplers, (0, 1), (3, 4)), list(range(len(couplers)))
+    truth.line["r_ohm_per_km"], truth.line.loc[rows, "x_ohm_per_km"] = 0.0, reactances_ohm
+    pandapower.create_ext_grid(truth, 0)
+    pandapower.create_load(truth, 4, 200, 10)
+    model = copy.deepcopy(truth)
+    model.line.loc[rows, "x_ohm_per_km"] = 0.0
+    pandapower.set_user_pf_options(truth, tolerance_mva=1e-5)
+    return truth, *estimate_network(directory, model, solve_network(truth), omitted_sensors)
+
+
+def check_coupler_losses(truth, system, state, lost_lines, mode):
+    for lost_line in lost_lines:
+        result = run_actions(system, state, [("lose_branch", lost_line)], mode)
+        expected_mw = solve_network(truth, [lost_line]).res_line.p_from_mw[:3].tolist()
+        assert [get_final_flow(system, state, result, line) for line in range(3)] == pytest.approx(expected_mw, abs=1)
+
+
+@pytest.mark.parametrize("mode", ["ac", "dc"])
+def test_parallel_couplers_keep_their_split_when_their_ring_opens(tmp_path, mode):
+    case = estimate_couplers(tmp_path, [(1, 2), (2, 1), (2, 3), (1, 3)], [0.001, 0.005, 0.002, 0.001])
+    check_coupler_losses(*case, [2, 3], mode)
+
+
+@pytest.mark.parametrize("mode", ["ac", "dc"])
+def test_unmeasured_couplers_carry_what_a_measured_parallel_one_does_not(tmp_path, mode):
+    omitted = [f"{kind}{line}{side}" for kind in "pq" for line in (1, 2) for side in ("from", "to")]
+    case = estimate_couplers(tmp_path, [(1, 2), (1, 2), (1, 2), (2, 3)], [0.001, 0.004, 0.004, 0.001], omitted)
+    check_coupler_losses(*case, [0, 1], mode)
+
+
+def test_a_changed_flow_through_a_ring_has_a_warning(tmp_path):
+    _, system, state = estimate_couplers(tmp_path, [(1, 2), (2, 1), (2, 3), (1, 3)], [0.001, 0.005, 0.002, 0.001])
+    for lost_line, is_ring_closed in ((0, True), (3, False)):
+        warnings = run_actions(system, state, [("lose_branch", lost_line)]).warnings
+        assert any("ring" in text for text in warnings) == is_ring_closed
+
+
+def test_the_range_covers_a_load_and_storage_that_are_both_on_or_both_off(tmp_path):
+    model = create_network(2, (0, 1))
+    pandapower.create_ext_grid(model, 0)
+    pandapower.create_load(model, 1, 60, 5)
+    pandapower.create_storage(model, 1, -50, 100)
+    outcome_range = run_actions(*estimate_network(tmp_path, model), [("lose_branch", 0)]).outcome_range
+    assert (outcome_range.min_lost_mw, outcome_range.max_lost_mw) == pytest.approx((10, 60), abs=0.2)
+
+
+@pytest.mark.parametrize(("scheduled_load_mw", "drawn_mw", "expected_mw"), [(0, 3, 3), (2, 5, 5), (0, 40, 120)])
+def test_the_range_covers_a_stopped_plant_and_a_load_above_its_schedule(
+    tmp_path, scheduled_load_mw, drawn_mw, expected_mw
+):
+    truth = create_network(2, (0, 1))
+    pandapower.create_ext_grid(truth, 0)
+    model = copy.deepcopy(truth)
+    pandapower.create_load(truth, 1, drawn_mw)
+    pandapower.create_load(model, 1, scheduled_load_mw)
+    pandapower.create_sgen(model, 1, 80)
+    result = run_actions(*estimate_network(tmp_path, model, solve_network(truth)), [("lose_branch", 0)])
+    losses_mw = result.lost_mw, result.outcome_range.min_lost_mw, result.outcome_range.max_lost_mw
+    assert losses_mw == pytest.approx((expected_mw, drawn_mw, drawn_mw + 80), abs=0.2)
+
+
+@pytest.mark.parametrize(("other_capacity_mw", "expected_mw"), [(0, 53), (30, 23)])
+def test_a_plant_that_draws_auxiliary_power_supplies_no_island(tmp_path, other_capacity_mw, expected_mw):
+    truth = create_network(3, (0, 1), (1, 2))
+    pandapower.create_ext_grid(truth, 0)
+    pandapower.create_load(truth, 1, 50)
+    if other_capacity_mw:
+        pandapower.create_gen(truth, 1, 20, max_p_mw=other_capacity_mw)
+    model = copy.deepcopy(truth)
+    pandapower.create_load(truth, 2, 3, 1)
+    pandapower.create_gen(model, 2, 80, min_p_mw=40, max_p_mw=200)
+    result = run_actions(*estimate_network(tmp_path, model, solve_network(truth)), [("lose_branch", 0)])
+    assert result.lost_mw == pytest.approx(expected_mw, abs=0.5)
+
+
+@pytest.mark.parametrize("output_mw", [0, 30])
+def test_a_unit_at_its_schedule_is_online_although_its_sigma_is_large(tmp_path, output_mw):
+    truth = create_network(3, (0, 1), (1, 2))
+    pandapower.create_ext_grid(truth, 0)
+    pandapower.create_load(truth, 1, 80)
+    pandapower.create_sgen(truth, 2, output_mw)
+    model = copy.deepcopy(truth)
+    model.sgen["p_mw"] = 30.0
+    system, state = estimate_network(tmp_path, model, solve_network(truth))
+    state.buses["sigma"][system.grid.buses.id == 2, 2:] = 8
+    result = run_actions(system, state, [("lose_generator", 1)])
+    assert get_final_flow(system, state, result, 0) == pytest.approx(80.5, abs=0.2)
+    assert bool(result.assumed_settings) == (output_mw == 0)
