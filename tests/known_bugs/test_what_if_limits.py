@@ -7,6 +7,7 @@ import pytest
 
 from tests.whatif.cases import run_actions
 from tests.whatif.networks import create_network, estimate_network, get_final_flow, solve_network
+from tests.whatif.test_ambiguous_inputs import run_with_hidden_unit
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -41,3 +42,10 @@ def test_a_ring_of_couplers_has_its_true_split_after_a_load_is_lost(tmp_path):
     system, state = estimate_network(tmp_path, model, solve_network(truth))
     flow_mw = get_final_flow(system, state, run_actions(system, state, [("lose_branch", 5)]), 0)
     assert flow_mw == pytest.approx(solve_network(truth, [5]).res_line.p_from_mw[0], abs=5)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Z86: variants do not vary the status of a unit")
+@pytest.mark.parametrize("is_in_service", [False, True])
+def test_the_range_covers_an_island_whose_only_regulating_unit_is_offline(tmp_path, is_in_service):
+    result = run_with_hidden_unit(tmp_path, is_in_service)
+    assert (result.outcome_range.max_lost_mw if result.outcome_range else result.lost_mw) > 45

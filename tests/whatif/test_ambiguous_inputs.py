@@ -133,3 +133,49 @@ def test_a_unit_at_its_schedule_is_online_although_its_sigma_is_large(tmp_path, 
     result = run_actions(system, state, [("lose_generator", 1)])
     assert get_final_flow(system, state, result, 0) == pytest.approx(80.5, abs=0.2)
     assert bool(result.assumed_settings) == (output_mw == 0)
+
+
+def create_star_network():
+    model = create_network(4, (0, 1), (1, 2), (1, 3))
+    pandapower.create_ext_grid(model, 0)
+    pandapower.create_load(model, 1, 50, 5)
+    return model
+
+
+def test_a_stopped_pump_supplies_no_island(tmp_path):
+    model, truth = create_star_network(), create_star_network()
+    pandapower.create_gen(model, 3, -60, sn_mva=70)
+    result = run_actions(*estimate_network(tmp_path, model, solve_network(truth)), [("lose_branch", 0)])
+    assert result.lost_mw == pytest.approx(50, abs=0.5)
+
+
+def test_a_scheduled_pump_that_generates_supplies_its_island(tmp_path):
+    model, truth = create_star_network(), create_star_network()
+    pandapower.create_gen(model, 3, -60, sn_mva=70)
+    pandapower.create_gen(truth, 3, 30)
+    assert run_actions(*estimate_network(tmp_path, model, solve_network(truth)), [("lose_branch", 0)]).lost_mw == 0
+
+
+def test_a_load_below_its_schedule_does_not_reverse_a_pump(tmp_path):
+    model = create_star_network()
+    pandapower.create_gen(model, 3, -20, sn_mva=25)
+    pandapower.create_load(model, 3, 100)
+    pandapower.create_gen(model, 2, 100, max_p_mw=110)
+    truth = copy.deepcopy(model)
+    truth.load.loc[1, "p_mw"] = 78.0
+    result = run_actions(*estimate_network(tmp_path, model, solve_network(truth)), [("lose_branch", 0)])
+    assert result.lost_mw == pytest.approx(39.5, abs=1.5)
+
+
+def run_with_hidden_unit(directory, is_in_service):
+    """Island a unit that is really offline, beside a static generator that hides its output."""
+    model, truth = create_star_network(), create_star_network()
+    pandapower.create_gen(model, 3, 0, max_p_mw=100, in_service=is_in_service)
+    pandapower.create_sgen(model, 3, 30)
+    pandapower.create_sgen(truth, 3, 30 if is_in_service else 60)
+    return run_actions(*estimate_network(directory, model, solve_network(truth)), [("lose_branch", 0)])
+
+
+@pytest.mark.parametrize("is_in_service", [False, True])
+def test_an_island_that_depends_on_an_unconfirmed_unit_has_a_warning(tmp_path, is_in_service):
+    assert any("[2], keep an island" in text for text in run_with_hidden_unit(tmp_path, is_in_service).warnings)

@@ -126,6 +126,8 @@ class Assumptions:
     """Where one that is out of service, without a known status, is assumed online because its bus generates."""
     is_generator_hidden: BoolArray
     """Where the version could not show that a generator has an output."""
+    is_generator_unconfirmed: BoolArray
+    """Where such a generator has no known status, and the version also fits its being offline."""
     model_setpoint_pu: FloatArray
     settings: RecordArray
     """The unknown rows of `State.settings`. `value` is the reported position, or NaN for the model's."""
@@ -210,8 +212,9 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
         tolerance[:, 0],
     )
     sources = concatenate_tables([interpolate_reactive_limits(division.generators, grid.capability_curves), regulators])
-    # A consuming unit that is scheduled at its largest consumption is a pump: it can be shed, but cannot reverse.
-    is_pumping = np.maximum(generators.p_mw, division.generators.p_mw + np.nan_to_num(tolerance[bus, 0])) < 0
+    is_generating = division.output_range_mw[0] > np.nan_to_num(tolerance[bus, 0])
+    # A unit that is scheduled at its largest consumption is a pump, which cannot reverse, unless it generates.
+    is_pumping = (generators.p_mw < 0) & ~is_generating
     is_pumping &= (generators.p_mw <= generators.min_p_mw) & ~buses.is_slack[bus]
     is_consuming = is_pumping | division.is_stopped
     capped_rows = np.union1d(np.flatnonzero(is_started), np.flatnonzero(is_consuming & (generators.max_p_mw > 0)))
@@ -251,6 +254,12 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
         netted_load_mw=loads.compute_netted_loads(division.load_mva),
         response=response if has_voltage_response(grid) else None,
     )
+    is_hidden = _find_hidden_generators(grid, state) & ~is_idle
+    is_confirmed = (is_generating[: len(is_hidden)] & ~is_started) | is_external[: len(is_hidden)]
+    # Of several regulating units, one runs if their bus generates more than its other elements explain.
+    other_mw = np.bincount(bus, division.output_range_mw[1] * (is_running & ~is_regulating), bus_count)
+    lowest_mw = injection.real + buses.load_p_mw - LOAD_UNCERTAINTY * np.abs(buses.load_p_mw) - other_mw
+    is_confirmed |= (lowest_mw > tolerance[:, 0])[grid.generators.bus_index] & ~is_started
     return case, Assumptions(
         is_assumed,
         is_reported,
@@ -261,7 +270,8 @@ def build_case(system: System, state: State, mode: Mode) -> tuple[Case, Assumpti
         np.pad(division.alternative_change_mw, (0, len(regulators))),
         is_idle,
         is_started,
-        _find_hidden_generators(grid, state) & ~is_idle,
+        is_hidden,
+        is_hidden & ~is_confirmed & ~_find_known_statuses(grid.generators, state),
         setpoint,
         settings[settings["label"] == Label.UNKNOWN],
     )

@@ -99,6 +99,7 @@ def run_study(
     output_changes_mw = _describe_outputs(result, base, outage, outcome, assumed)
     _describe_assumptions(result, system, assumed, is_supplied, is_load_relevant)
     _warn_of_sources(result, base, first, outcome)
+    _warn_of_unconfirmed_suppliers(result, base, outage, outcome, assumed)
     is_netted_load_lost = (case.netted_load_mw > 0) & base.solution.is_energized & ~outcome.solution.is_energized
     unknown_inputs = is_load_relevant, is_end_relevant, output_changes_mw, is_netted_load_lost
     with ThreadPoolExecutor() as pool:
@@ -381,6 +382,21 @@ def _warn_of_sources(result: wire.WhatIfResult, base: BaseCase, first: Outcome, 
     for description in _describe_units(base.case, is_beyond_limit):
         result.warnings.append(
             f"{description} end beyond their reactive limits, so they could not hold the simulated voltages."
+        )
+
+
+def _warn_of_unconfirmed_suppliers(
+    result: wire.WhatIfResult, base: BaseCase, outage: Outage, outcome: Outcome, assumed: Assumptions
+) -> None:
+    bus, is_unconfirmed = base.case.generators.bus_index, assumed.is_generator_unconfirmed
+    is_supplier = base.case.can_supply_island & outcome.solution.is_energized[bus]
+    is_supplier[outage.generator_indices] = False
+    is_confirmed = is_supplier & ~np.pad(is_unconfirmed, (0, len(bus) - len(is_unconfirmed)))
+    island = outcome.solution.island_index[bus]
+    for description in _describe_units(base.case, is_supplier & ~np.isin(island, island[is_confirmed])):
+        result.warnings.append(
+            f"{description} keep an island energized, but the version cannot confirm that they are online. If they "
+            "are not, that island is lost."
         )
 
 
