@@ -1,7 +1,7 @@
 """A version number is never reused, however soon after a restore the metadata store is lost."""
 
 import asyncio
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, patch
 
 import pytest
 
@@ -34,9 +34,10 @@ async def restore_and_commit(cluster, data_directory):
     writer = HeadWriter(store, cluster.blobs, witness)
     await writer.read_head()
     await writer.start_term()
-    manifest = await writer.commit_version(2, 2, "", ())
-    writer._manifest_blob.cancel()
-    return manifest.version
+    await writer._manifest_blob
+    with patch.object(cluster.blobs, "put", side_effect=UnavailableError("crash")), pytest.raises(UnavailableError):
+        await writer.commit_version(2, 2, "", ())
+    return writer.head.manifest.version
 
 
 async def test_two_losses_in_a_row_reuse_no_version(tmp_path):

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import shutil
 from pathlib import Path
-from unittest.mock import AsyncMock
 
 import pytest
 
@@ -15,31 +14,26 @@ from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.host_export import export_host_directory
 from gridtwin.cluster.initialization import get_profile_path, initialize_cluster
 from gridtwin.cluster.layout import Layout
-from gridtwin.cluster.metadata_recovery import Snapshot, restore_metadata
 from gridtwin.cluster.supervisor import Supervisor
 from gridtwin.errors import AuthenticationError, GridtwinError
 from gridtwin.log import archiver
 from gridtwin.log.archiver import RetentionState
 from gridtwin.log.blobs import PutBlob
 from gridtwin.log.catalog import MAX_TIME_US
-from gridtwin.metadata.memory import MemoryStore
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.times import get_system_time_us, parse_time
 from gridtwin.protocol.gateway import SensorTable
-from gridtwin.protocol.rpc import RpcPool
 from gridtwin.runtime.config import EstimationConfig
 from gridtwin.runtime.config_file import load_config
 from gridtwin.runtime.credentials import Principal
 from gridtwin.runtime.profile import load_gateway_profiles
 from gridtwin.runtime.security import Security
 from gridtwin.verification.model_edits import EditedModel
-from gridtwin.versions.head import HeadWriter
-from gridtwin.versions.witness import VersionWitness
 from tests.archive.support import NAMES, archive_all
 from tests.archive.test_archive import create_cluster
 from tests.archive.test_restored_gateways import LAYOUT
 from tests.cluster.test_clock_correction import DAY_S, get_status, restart_cluster, wait_for_clock_offset
-from tests.log.harness import SECURITY, LogCluster, retry_call, wait_until
+from tests.log.harness import wait_until
 from tests.polling import TIMEOUT_S
 from tests.rollout.support import run_command, save_model
 
@@ -48,20 +42,6 @@ ESTIMATION = EstimationConfig(version_interval_ms=200.0)
 
 def mark_open_bug(reason, strict=True):
     return pytest.mark.xfail(raises=AssertionError, strict=strict, reason=reason)
-
-
-@mark_open_bug("S24: a manifest reaches the log only after its commit")
-async def test_a_restore_after_a_crash_of_every_node_has_the_last_committed_version(tmp_path):
-    async with LogCluster(tmp_path) as cluster:
-        writer = HeadWriter(MemoryStore(), cluster.blobs, VersionWitness())
-        await writer.start_term()
-        for time_us in (1, 2):
-            committed = await writer.commit_version(time_us, time_us, "", ())
-        writer._manifest_blob.cancel()  # The sequencer crashes, and its store is lost.
-        with contextlib.closing(RpcPool(SECURITY)) as peers:
-            arguments = cluster.metadata, AsyncMock(), cluster.config, peers, Snapshot()
-            version = await retry_call(restore_metadata, *arguments)
-    assert version == committed.version
 
 
 @mark_open_bug("S31: a node that verifies credentials can sign them")

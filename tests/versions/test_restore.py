@@ -1,5 +1,6 @@
-"""A restore of the metadata store drops no version that an API node still has."""
+"""A restore of the metadata store drops no version that clients may have seen."""
 
+import contextlib
 from unittest.mock import AsyncMock
 
 import msgspec
@@ -7,9 +8,12 @@ import pytest
 from msgspec.structs import replace
 
 from gridtwin.cluster.metadata_recovery import Snapshot, restore_metadata
+from gridtwin.metadata.memory import MemoryStore
 from gridtwin.protocol.rpc import RpcPool, RpcServer
 from gridtwin.runtime.config import Address, NodeConfig
+from gridtwin.versions.head import HeadWriter
 from gridtwin.versions.manifest import Manifest, create_ancestors, encode_record
+from gridtwin.versions.witness import VersionWitness
 from tests.log.harness import SECURITY, LogCluster, retry_call
 
 
@@ -30,3 +34,16 @@ async def test_a_restore_takes_the_version_that_only_an_api_node_has(tmp_path, h
         peers.close()
         server.close()
     assert version == expected_version
+
+
+async def test_a_restore_after_a_crash_of_every_node_has_the_last_committed_version(tmp_path):
+    async with LogCluster(tmp_path) as cluster:
+        writer = HeadWriter(MemoryStore(), cluster.blobs, VersionWitness())
+        await writer.start_term()
+        for time_us in (1, 2):
+            committed = await writer.commit_version(time_us, time_us, "", ())
+        writer._manifest_blob.cancel()  # The sequencer crashes, and its store is lost.
+        with contextlib.closing(RpcPool(SECURITY)) as peers:
+            arguments = cluster.metadata, AsyncMock(), cluster.config, peers, Snapshot()
+            version = await retry_call(restore_metadata, *arguments)
+    assert version == committed.version

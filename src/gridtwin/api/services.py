@@ -26,6 +26,7 @@ from gridtwin.runtime.status import fetch_node_status
 from gridtwin.telemetry.client import FrameClient
 from gridtwin.versions.answers import AnswerStore
 from gridtwin.versions.manifest import Manifest
+from gridtwin.versions.manifest_file import ManifestFile
 from gridtwin.versions.reader import AreaRecord, VersionReader
 from gridtwin.whatif.dispatch import WhatIfDispatcher
 
@@ -42,7 +43,7 @@ class Services:
         self.shards = shards
         self.blobs = blobs
         self.frames = frames
-        self.reader = VersionReader(context, blobs)
+        self.reader = VersionReader(context, blobs, manifest_file=ManifestFile(context.data_directory))
         self.heads = SharedHeadReader(self.reader.get_head)
         """The only source of "latest" for a client."""
         self.feed = VersionFeed(self.reader)

@@ -76,7 +76,7 @@ async def restore_metadata(
         if decode_record(entry.value, Head).get_newest_version() >= tag:
             raise InvalidInputError("the metadata store has a head that is current; only a lost or old one is restored")
         await store.compare_and_swap(HEAD_KEY, entry.revision, None)
-    # A version is shown before its manifest is in the log.
+    # An API node saves and serves a version whose manifest is slow to reach the log.
     for seen in await _collect_replies(config.get_nodes("api"), peers, GetNewestManifest(), list[Manifest]):
         if seen.history_id == manifest.history_id and seen.ancestors and seen.ancestors[0].version == manifest.version:
             manifest, tag = seen, max(tag, seen.version)

@@ -106,18 +106,16 @@ class HeadWriter:
     async def commit_version(
         self, as_of_us: int, time_us: int, model_hash: str, parts: tuple[PartRef, ...], record: BlobRef | None = None
     ) -> Manifest:
-        """Commit the next version. After UnavailableError it may or may not exist, and a new term must start.
+        """Commit the next version, and return once its manifest is in the log too.
 
+        After UnavailableError the version may or may not exist, and a new term must start.
         With `record`, the version activates that stored model. Otherwise it must have its predecessor's model.
         """
         parent = self.head.manifest
         if parent is None:
             manifest = Manifest(1, as_of_us, time_us, model_hash, parts, (), history_id=secrets.token_hex(8))
         else:
-            if self._manifest_blob is None:
-                self._store_manifest()
-            assert self._manifest_blob is not None
-            ancestors = create_ancestors(parent, await self._manifest_blob)
+            ancestors = create_ancestors(parent, await (self._manifest_blob or self._store_manifest()))
             version = self.head.get_newest_version() + 1
             if as_of_us > parent.as_of_us:
                 time_us = max(time_us, parent.committed_at_us + 1)
@@ -136,7 +134,7 @@ class HeadWriter:
                 activation = replace(activation, first_as_of_us=as_of_us)
             manifest = replace(manifest, activation=activation)
         await self._swap_head(Head(self.head.term, manifest))
-        self._store_manifest()
+        await self._store_manifest()
         return manifest
 
     async def _swap_head(self, head: Head) -> None:
@@ -150,8 +148,8 @@ class HeadWriter:
         self.head, self.revision, self._manifest_blob = head, revision, None
         self._witness.record_head(head)
 
-    def _store_manifest(self) -> None:
-        """Start to store the head's manifest, off the critical path of the next commit.
+    def _store_manifest(self) -> asyncio.Task[BlobRef]:
+        """Start to store the head's manifest.
 
         A restore of the metadata store relies on the tag: only committed manifests have one, and only the newest
         version can lack a tagged manifest. After a restore, the tag includes the numbers that the next version skips.
@@ -160,3 +158,4 @@ class HeadWriter:
         assert manifest is not None
         self._manifest_blob = asyncio.create_task(self._blob_store.put(encode_record(manifest), tag=tag))
         self._manifest_blob.add_done_callback(lambda task: task.cancelled() or task.exception())
+        return self._manifest_blob

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections import OrderedDict
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from functools import cached_property, partial
 from typing import Any, NamedTuple
 
@@ -18,11 +18,14 @@ from gridtwin.protocol.rpc import RpcClient, call_hedged
 from gridtwin.runtime.context import NodeContext
 from gridtwin.versions.checked_store import get_witness
 from gridtwin.versions.manifest import Ancestor, Manifest, Part, PartRef, Record, decode_record, encode_record
+from gridtwin.versions.manifest_file import ManifestFile
 from gridtwin.versions.messages import PartStored, VersionCommitted
 from gridtwin.versions.witness import VersionWitness
 
 HEAD_POLL_INTERVAL_S = 0.2
 """`follow` reads the head after this long without a notification from the sequencer."""
+NOTIFICATION_TIMEOUT_S = 0.05
+"""A head is saved to the `ManifestFile` after this long without the notification that it is in the log."""
 MAX_CACHE_BYTES = 32 << 20
 MAX_CACHED_SEARCH_COUNT = 256
 CACHE_HEDGE_DELAY_S = 0.1
@@ -30,7 +33,7 @@ CACHE_TIMEOUT_S = 1.0
 
 
 class GetNewestManifest(msgspec.Struct):
-    """Answered by an API node with a list of the newest manifest that it has seen, if there is one."""
+    """Answered by an API node with a list of its saved manifest and the newest that it has seen, if it has them."""
 
 
 class GetCachedPart(msgspec.Struct):
@@ -62,8 +65,18 @@ def decode_area(record: AreaRecord) -> State:
 
 
 class VersionReader:
-    def __init__(self, context: NodeContext, blob_store: BlobStore, part_caches: Sequence[RpcClient] = ()) -> None:
-        """`part_caches` are API nodes. They are asked for a part that its shard does not supply."""
+    def __init__(
+        self,
+        context: NodeContext,
+        blob_store: BlobStore,
+        part_caches: Sequence[RpcClient] = (),
+        manifest_file: ManifestFile | None = None,
+    ) -> None:
+        """`part_caches` are API nodes. They are asked for a part that its shard does not supply.
+
+        A reader that serves clients needs `manifest_file`. It then returns only versions that a restore can find.
+        """
+        self._manifest_file = manifest_file
         self._part_caches = part_caches
         self._context = context
         self._blob_store = blob_store
@@ -90,6 +103,7 @@ class VersionReader:
         self._require_same_history(manifest)
         if manifest.version < self.witness.possible_version:
             raise UnavailableError("no version has been published since the cluster started", 0.25)
+        await self._wait_until_durable(manifest)
         self._observe(manifest)
         return manifest
 
@@ -102,6 +116,7 @@ class VersionReader:
                 newest = await self.witness.fetch_unverified_manifest(self._context.metadata)
                 if newest is None or not 1 <= version <= newest.version:
                     raise
+                await self._wait_until_durable(newest)
         if not 1 <= version <= newest.version:
             raise NotFoundError(f"version={version} is not published; expected 1 to {newest.version}")
         manifest = await self._find_oldest(newest, lambda item: item.version >= version)
@@ -163,16 +178,15 @@ class VersionReader:
         """Yield committed manifests in increasing order, skipping those that a slow caller missed."""
         self._context.server.register(VersionCommitted, self._handle_commit)
         self._context.server.register(PartStored, lambda message: self._cache_record(message.blob, message.data, Part))
-        self._context.server.register(GetNewestManifest, lambda _: [self._newest] if self._newest else [])
+        self._context.server.register(GetNewestManifest, self._list_newest_manifests)
         self._context.server.register(GetCachedPart, self._encode_cached_part)
         poll_task = asyncio.create_task(self._poll_head())
         version = 0
         try:
             while True:
-                while self._newest is None or self._newest.version == version:
-                    await self._advanced.wait()
-                version = self._newest.version
-                yield self._newest
+                manifest = await self._wait_for_version(version + 1)
+                version = manifest.version
+                yield manifest
         finally:
             poll_task.cancel()
 
@@ -211,6 +225,25 @@ class VersionReader:
             )
             for area, item, keyframe in zip(reference.areas, part.areas, keyframes, strict=True)
         ]
+
+    async def _wait_for_version(self, min_version: int) -> Manifest:
+        while self._newest is None or self._newest.version < min_version:
+            await self._advanced.wait()
+        return self._newest
+
+    async def _wait_until_durable(self, manifest: Manifest) -> None:
+        """Return once `manifest`, which is from the metadata store, is also in the log or on this node's disk."""
+        file, newest_version = self._manifest_file, self._newest.version if self._newest else 0
+        if file is not None and manifest.version > max(newest_version, file.version):
+            attempts: list[Callable[[], Coroutine[Any, Any, object]]] = [
+                partial(self._wait_for_version, manifest.version),
+                partial(file.save_manifest, manifest),
+            ]
+            await call_hedged(attempts, NOTIFICATION_TIMEOUT_S)
+
+    def _list_newest_manifests(self, _: GetNewestManifest) -> list[Manifest]:
+        saved = self._manifest_file.read_manifest() if self._manifest_file else None
+        return [manifest for manifest in (saved, self._newest) if manifest is not None]
 
     def _require_same_history(self, manifest: Manifest) -> None:
         if self._newest is not None and manifest.history_id != self._newest.history_id:
