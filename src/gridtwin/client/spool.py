@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 import msgspec
 import structlog
+from xxhash import xxh3_64_hexdigest
 
 from gridtwin.client.gateway_clock import judge_late_readings, read_boot_id
 from gridtwin.client.gateway_clock_verdicts import ClockPeriod, ClockSample, ClockStamp, ClockStatus, TimeSource
@@ -50,6 +51,9 @@ _IS_FINAL = 0x80
 """In a record's flags: its status is the stamp's `final_status`."""
 _IS_BACKDATED = 0x40
 """In a record's flags: the stamp has the time of the batch's end, which was already late when it was reported."""
+_IDENTITY_FORMAT = b'%b,"copy":%b,"checksum":"%b"}'
+"""The identity's JSON without its closing brace, the whole JSON, and its checksum. Release 0.3.0 has only the first."""
+_IDENTITY_CHECKSUM_SLICE = slice(-18, -2)
 
 logger = structlog.get_logger()
 
@@ -136,7 +140,7 @@ class Spool:
 
     def save_sensors(self, sensors: SensorTable, former_ids: dict[int, str] | None = None) -> None:
         self._identity.sensors, self._identity.former_ids = sensors, former_ids or {}
-        write_file_atomically(self._identity_path, msgspec.json.encode(self._identity))
+        write_file_atomically(self._identity_path, _encode_identity(self._identity))
 
     def save_samples(self, last_sample: ClockSample | None) -> None:
         """Call it after each sample of the cluster clock, before a record is sent with its verdict. It blocks."""
@@ -225,10 +229,10 @@ class Spool:
 
     def _load_identity(self, gateway_id: str) -> _Identity:
         if not self._identity_path.exists():
-            write_file_atomically(self._identity_path, msgspec.json.encode(_Identity(SPOOL_FORMAT_VERSION, gateway_id)))
+            write_file_atomically(self._identity_path, _encode_identity(_Identity(SPOOL_FORMAT_VERSION, gateway_id)))
         try:
-            identity = msgspec.json.decode(self._identity_path.read_bytes(), type=_Identity)
-        except msgspec.DecodeError as error:
+            identity = _read_identity(self._identity_path)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise InvalidInputError(f"{self._identity_path} is invalid: {error}") from error
         if (identity.format_version, identity.gateway_id) != (SPOOL_FORMAT_VERSION, gateway_id):
             raise InvalidInputError(
@@ -257,6 +261,29 @@ class Spool:
         if not records:
             self._remove_segment(number)
         return records
+
+
+def _encode_identity(identity: _Identity) -> bytes:
+    body = msgspec.json.encode(identity)
+    return _IDENTITY_FORMAT % (body[:-1], body, xxh3_64_hexdigest(body).encode())
+
+
+def _read_identity(path: Path) -> _Identity:
+    """Return the copy that the checksum or the other copy confirms. They are found by offset, as JSON may not parse."""
+    data = path.read_bytes()
+    _, separator, checksum_key, suffix = _IDENTITY_FORMAT.split(b"%b")
+    checksum = data[_IDENTITY_CHECKSUM_SLICE]
+    copies = data[: -len(checksum_key + checksum + suffix)]
+    size = (len(copies) - len(separator) + 1) // 2
+    first, second = copies[: size - 1] + b"}", copies[-size:]
+    intact = [body for body in (first, second) if xxh3_64_hexdigest(body).encode() == checksum]
+    if intact or first == second:
+        if len(intact) < 2:
+            logger.warning("spool_identity_damaged", path=str(path))
+        data = intact[0] if intact else first
+    elif msgspec.json.decode(data, type=dict[str, msgspec.Raw]).keys() & {"copy", "checksum"}:
+        raise msgspec.DecodeError("both copies of the sensor table fail their checksum")
+    return msgspec.json.decode(data, type=_Identity)
 
 
 def _encode_message(record: SpoolRecord | Batch, period_ids: dict[ClockPeriod | None, int]) -> bytes:
