@@ -102,7 +102,7 @@ class Subscription:
     """An async iterator of `Update`s with increasing versions. A slow consumer skips to the newest.
 
     Use it as an async context manager. Iteration continues through any failure of nodes, and raises only if the
-    credential or the request is refused, or the cluster's data was erased.
+    credential is revoked or no node accepts it, the request is refused, or the cluster's data was erased.
     """
 
     def __init__(self, transport: OperatorTransport, areas: Sequence[int] | None) -> None:
@@ -113,6 +113,8 @@ class Subscription:
         self._connections: dict[int, _Connection] = {}
         self._urls = list(transport.urls)
         """For each index of `_connections`. The URL of a load balancer can appear several times."""
+        self._failures: dict[int, AuthenticationError | None] = {}
+        """For each index whose last connection attempt has ended, its refusal of the credential, if any."""
         self._extend_at_s = math.inf
         self._next_node_index = 0
         self._progress_at_s = read_monotonic_clock_s()
@@ -228,11 +230,13 @@ class Subscription:
     async def _keep_connected(self, index: int) -> None:
         url = self._urls[index] + SUBSCRIPTION_PATH
         while True:
+            refusal = None
             try:
                 async with asyncio.timeout(CONNECT_TIMEOUT_S):
                     socket = await self._transport.session.ws_connect(
                         url, max_msg_size=0, heartbeat=HEARTBEAT_INTERVAL_S, timeout=aiohttp.ClientWSTimeout(None, 0.2)
                     )
+                self._failures.pop(index, None)
                 try:
                     await self._receive_updates(index, socket)
                 finally:
@@ -240,11 +244,15 @@ class Subscription:
                     await socket.close()
             except aiohttp.WSServerHandshakeError as error:
                 if error.status == 401:
-                    raise AuthenticationError(f"{url} refused the credential") from None
+                    refusal = AuthenticationError(f"{url} refused the credential")
                 if error.status == 403:
                     raise PermissionDeniedError(f"{url} does not permit this subscription") from None
             except (aiohttp.ClientError, OSError):
                 pass
+            # One refusal proves nothing: the address of a removed node may belong to another cluster now.
+            self._failures[index] = refusal
+            if len(self._failures) == len(self._urls) and any(self._failures.values()):
+                raise next(filter(None, self._failures.values()))
             if not any(connection.is_active for connection in self._connections.values()):
                 await self._activate_standby()
             await asyncio.sleep(RECONNECT_DELAY_S * random.uniform(0.5, 1.5))

@@ -13,10 +13,18 @@ import msgspec
 
 from gridtwin.client.operator_addresses import ApiNodeList
 from gridtwin.client.operator_update import CurrencyClaim, read_monotonic_clock_s
-from gridtwin.errors import GridtwinError, HistoryChangedError, InvalidInputError, UnavailableError, create_error
+from gridtwin.errors import (
+    AuthenticationError,
+    GridtwinError,
+    HistoryChangedError,
+    InvalidInputError,
+    UnavailableError,
+    create_error,
+)
 from gridtwin.protocol.operator import API_NODES_HEADER, VersionReport, VersionStatus
 from gridtwin.protocol.subscription import HISTORY_ID_HEADER, STALE_AFTER_S
 from gridtwin.runtime.config import Address
+from gridtwin.runtime.credentials import UNKNOWN_ISSUER_MESSAGE
 from gridtwin.runtime.profile import ConnectionProfile, load_profile
 
 PROBE_INTERVAL_S = 0.2
@@ -169,6 +177,8 @@ class OperatorTransport:
         attempts: dict[asyncio.Task[Response], int] = {}
         probe: asyncio.Task[None] | None = None  # Ends when the node of the newest attempt is not ready.
         last_failure = "no response"
+        failed_indices: set[int] = set()
+        refusal: AuthenticationError | None = None  # From a node with another key; raised once every node has failed.
         resend_delay_s = BALANCED_RESEND_DELAY_S
         sent_at_s = loop.time()
         try:
@@ -205,13 +215,22 @@ class OperatorTransport:
                         except UnavailableError as error:
                             last_failure = f"{self.urls[index]}: {error}"
                             retry_at_s[index] = loop.time() + max(error.retry_after_s, RETRY_DELAY_S)
-                            if probe is not None:
-                                probe.cancel()
-                                probe = None
+                        except AuthenticationError as error:
+                            if str(error) != UNKNOWN_ISSUER_MESSAGE:
+                                raise
+                            refusal = error
                         else:
                             self._preferred_index = index
                             return response
+                        failed_indices.add(index)
+                        if refusal is not None and len(failed_indices) == node_count:
+                            raise refusal
+                        if probe is not None:
+                            probe.cancel()
+                            probe = None
         except TimeoutError:
+            if refusal is not None:
+                raise refusal from None
             raise UnavailableError(f"{method} {path} failed for timeout_s={self.timeout_s}: {last_failure}") from None
         finally:
             for task in (*attempts, probe):
@@ -244,7 +263,8 @@ class OperatorTransport:
                 body = await response.read()
         except (aiohttp.ClientError, OSError) as error:
             raise UnavailableError(str(error) or type(error).__name__, RETRY_DELAY_S) from error
-        self.check_history_id(response.headers.get(HISTORY_ID_HEADER))
+        if response.status != 401:  # That node may belong to another cluster.
+            self.check_history_id(response.headers.get(HISTORY_ID_HEADER))
         if not response.ok:
             raise parse_error(response.status, body)
         return Response(body, response.headers)

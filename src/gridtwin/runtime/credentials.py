@@ -37,6 +37,8 @@ PUBLIC_ROLES = ("log", "api")
 REVOCATION_CACHE_NAME = "revocations.json"
 """In a node's data directory."""
 
+UNKNOWN_ISSUER_MESSAGE = "the credential was not issued by this cluster"
+"""Clients compare it, to tell a node with another key from a revocation."""
 MAX_CREDENTIAL_LENGTH = 1024
 MAX_NAME_BYTES = 256
 MAX_ENDED_SESSION_COUNT = 256
@@ -165,7 +167,7 @@ class CredentialRegistry:
         for key in self._keys:
             if hmac.compare_digest(signature, _compute_signature(key, body)):
                 return key
-        raise AuthenticationError("the credential was not issued by this cluster")
+        raise AuthenticationError(UNKNOWN_ISSUER_MESSAGE)
 
     def authenticate(self, credential: str) -> Principal:
         """Return the holder of `credential`, or raise AuthenticationError. No error message quotes the credential."""
