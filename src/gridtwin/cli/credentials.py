@@ -70,15 +70,14 @@ def issue_credential(
         membership, _ = run_operation(config, lambda cluster: fetch_membership(cluster.store, config, shard))
         addresses = tuple(node.public_address for node in membership.members)
 
-    async def issue(cluster: Connections) -> str:
-        credential = await cluster.registry.issue(cluster.store, role.value, name)
+    async def issue(cluster: Connections) -> None:
+        profile = create_profile(config, await cluster.registry.issue(cluster.store, role.value, name), shard)
+        tls = "always" if address and not is_loopback(config.nodes[0].host) else profile.tls  # Also through a tunnel.
+        # The earlier credential is invalid already, and the wait may be interrupted.
+        save_profile(replace(profile, addresses=addresses or profile.addresses, tls=tls), output)
         await _wait_for_nodes(cluster)
-        return credential
 
-    credential = run_operation(config, issue)
-    profile = create_profile(config, credential, shard)
-    tls = "always" if address and not is_loopback(config.nodes[0].host) else profile.tls  # Also through a tunnel.
-    save_profile(replace(profile, addresses=addresses or profile.addresses, tls=tls), output)
+    run_operation(config, issue)
     typer.echo(f"Wrote {output} for {name} with role {role}")
 
 
