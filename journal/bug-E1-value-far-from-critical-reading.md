@@ -26,3 +26,6 @@ Two attempts in `alignment/events.py` shortened that to 0.4 and 0.5 s. Each was 
 | Within the margin without its own worst absent step | Seed 6 (frozen with noise): 0.943, together with the attempt of [E6](bug-E6-unreported-events-under-slow-scans.md) |
 
 With five sigmas, the first left the false value for 1.6 s.
+
+Alone, the second passes seeds 5 and 6, but [adds false values elsewhere](bug-E6-unreported-events-under-slow-scans.md#each-attempt-alone).
+Restricted to absent steps that an already fitted event cancels, it leaves the false value for 3.2 s.

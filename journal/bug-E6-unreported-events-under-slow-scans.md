@@ -19,7 +19,7 @@ Partly fixed. **Found by** the generated instances.
 all steps together: -128 ± 2 MW for -157, for 1.6 s.
 
 **Attempt.** An event that explains at most eight other steps is fitted again without its largest, and five sigmas cover that fit (`alignment/events.py`).
-350112 has no false value, and 201052 one of 0.6 s. It was undone with [that of E1](bug-E1-value-far-from-critical-reading.md), and was not measured alone.
+350112 has no false value, and 201052 one of 0.6 s. It was undone with [that of E1](bug-E1-value-far-from-critical-reading.md).
 
 **Measurement.** 180 instances: 26 that had failed at some time, 84 with one fault and slow scans from seed 440000, and 70 unrestricted from 441000.
 
@@ -31,6 +31,20 @@ all steps together: -128 ± 2 MW for -157, for 1.6 s.
 
 In the last row, the four mended instances were used in development. Of the 154 new ones the same two fail, and 441025 (a stuck capacitor in bursts of noise)
 has its false value for 1.8 s instead of 1.3 s. The coverage of single instances moves by -0.045 to +0.101, so its mean differs by chance.
+
+## Each attempt alone
+
+Both attempts were written again from these descriptions, and measured separately with `python -m benchmarks.replay.instances --count 152 --first-seed 450100
+--timings scan,mixed --networks case_RTS_GMLC,case89pegase,case60nordic,case85,case141,case57,case118,case39`.
+
+| | False value of its own seed | Instances with a wrong answer | False values | Coverage | Regressions |
+|---|---|---|---|---|---|
+| Before | | 2 | 612 | 0.9664 | |
+| The fit without the largest step | 350112: 0.5 s | 2 | 632 | 0.9671 | 450185 falls under a coverage of 0.95; 450212 has 52 false values for 31 |
+| The same, only if it fits the other readings better | 350112: 0.5 s | 2 | 620 | 0.9672 | 450109 has a coverage of 0.85 for 0.91; 450212 has 43 false values |
+| The second attempt of E1 | 300050: 0.4 s | 3 | 681 | 0.9649 | 450201 fails the state check; 450103 has a coverage of 0.80 for 0.94 |
+
+None was kept: each mends only the seed that it was written for, and makes others worse. The first two leave 201052 at 1.0 s.
 
 ## Still open
 

@@ -50,6 +50,12 @@ async def test_a_trip_that_only_neighbours_show_gives_no_wrong_breaker(seed):
     assert "wrong_breaker" not in result.list_failures(), result.examples
 
 
+@mark_open_bug("E6: one wrong location explains two changes in one scan interval")
+async def test_two_changes_in_one_scan_interval_give_no_false_value():
+    result = await replay_seed(350112)
+    assert "false_value" not in result.list_failures(), result.examples
+
+
 @mark_open_bug("E7: wrong connections fit as one bad meter, or as a failed gateway")
 @pytest.mark.parametrize(("fault", "seed"), [("wrong_connection", 305), ("busbar_split", 209)])
 async def test_wrong_connections_give_no_false_value(fault, seed):

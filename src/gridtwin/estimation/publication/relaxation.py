@@ -278,6 +278,7 @@ class Relaxation:
             is_returning = (as_of_us - self._absent_at_us < RETURN_DURATION_US) & (self._absent_at_us < as_of_us)
             if is_returning.any() and relax_unmeasured_branches(self._tables, is_returning):
                 self._has_relaxed = self.was_weak = True
+                self._changed_at_us = as_of_us
 
     def restore_ties(self, tie_table: RecordArray) -> None:
         """Restore the ties if a neighbour has gained evidence; the other branches follow in the next attempt."""
