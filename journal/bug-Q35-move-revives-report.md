@@ -50,3 +50,8 @@ A node with an empty disk knows of no incomplete move.
 **Test.** tests/rollout/test_withheld_reports.py.
 
 **Cost.** The file `fetched.json` on each log node.
+
+**Open.** After the loss of its disk, a node applies the report (tests/known_bugs/test_crew_reports.py).
+
+**Attempt.** A node without the file treated each gateway's last move as incomplete, until the old shard confirmed its forwarding.
+That passed with a mocked old shard, but was not run on a cluster, and is left out. By reading, it also withholds correct reports during an upgrade from 0.3.0 and after a restore.

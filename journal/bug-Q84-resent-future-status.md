@@ -14,3 +14,8 @@ A copy of an earlier marked reading still counts, because the table joins past m
 **Cost.** None.
 
 **Rerun.** The original case passed.
+
+**Open.** A good copy of an older void status settles a dispute (tests/known_bugs/test_crew_reports.py).
+
+**Failed attempt.** Treating every reading up to the newest void time as unusable passed that test. It also discarded a late, good reading
+that contradicts the report, which then applied. An exact fix must keep and log every void time.

@@ -9,16 +9,18 @@ from gridtwin.history.late_flows import LateFlowReviewer
 from gridtwin.model.frame import Evidence
 from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.rollout.successor import build_successor
+from gridtwin.telemetry.fetch_progress import FETCH_PROGRESS_NAME
 from gridtwin.telemetry.messages import EventTimesRequest, FramesRequest
 from gridtwin.versions.overruling import MAX_CONFIRMATION_COUNT, Overruler
 from tests.log.harness import wait_until
 from tests.rollout.test_moved_gateways import create_tied_model
-from tests.telemetry.support import CLOSED, create_payload, get_gateway, get_time_us
+from tests.rollout.test_withheld_reports import node
+from tests.telemetry.support import CLOSED, OPEN, create_payload, get_gateway, get_time_us
 from tests.telemetry.test_report_confirmation import add_contact_change, is_overruled, review_version, shard
 from tests.telemetry.test_status_backfill import fetch_evidence
 from tests.telemetry.test_status_backfill import shard as replicated_shard
 
-__all__ = ["replicated_shard", "shard"]
+__all__ = ["node", "replicated_shard", "shard"]
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="Q61: only a gateway's current shard lists late batches")
@@ -73,3 +75,21 @@ async def test_an_area_is_served_while_its_unevaluated_statuses_are_unreadable(r
 
     await wait_until(lambda: is_area_served() or scan_entries.call_count > 1)
     assert is_area_served()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Q84: only a sensor's newest void event time is kept")
+async def test_a_good_copy_of_an_older_void_status_settles_no_dispute(shard):
+    shard.add_reading(("cb-second", 1, CLOSED))
+    await shard.publish_versions(2)
+    for time_s in (5, 6):
+        shard.add_reading(("cb-second", time_s, OPEN))
+    expected = await shard.publish_versions(45)
+    shard.add_reading(("cb-second", 5, OPEN))
+    assert await shard.publish_versions(3) == expected
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Q35: an empty disk records no incomplete move")
+async def test_a_report_is_withheld_after_the_loss_of_a_disk(node):
+    (node.context.data_directory / FETCH_PROGRESS_NAME).unlink()
+    await node.start_service()
+    assert not await node.is_report_applied()
