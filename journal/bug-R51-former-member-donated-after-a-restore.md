@@ -11,3 +11,8 @@ A withdrawn crew report applied again, and 12 readings of a later sensor were se
 `restored-version.json` cannot serve as that ID, because a replaced disk lacks it, and a refused donor may hold an entry's only copy.
 
 **Test.** `tests/known_bugs/test_former_members.py` shows only that the offer is accepted.
+
+## R52: later members keep their quorum (open, no test)
+
+Two members that were added after the backup ran through the restore, and acknowledged readings that the restored cluster never got.
+`_synchronize` ignores the restored store's lower epoch.
