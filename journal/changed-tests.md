@@ -10,8 +10,8 @@ No scenario changed, and no test is newly skipped. These changes were laxer:
 | Change | Verdict |
 |---|---|
 | aa6d049 deleted two tests that a stalled gateway's report is in the batch that claims its time | Restored for the new interface, in `tests/ingest/test_reading_buffer.py` |
-| aa6d049 gave a fast clock's reading a future time, which is flagged without any check of the clock | The old case fails, as [C3](bug-C3-G1-resend-with-wrong-clock.md) intends on a new connection. Restored on an old connection |
-| db028ac let a silent region's readings expire instead of vanish | The old case fails, because its reference has seen no report ([V10](bug-V10-open-line-gets-flow.md)). Restored with a reference that has |
+| aa6d049 gave a fast clock's reading a future time, which is flagged without any check of the clock | The old case fails, as [C3](bugs/C3-G1-resend-with-wrong-clock.md) intends on a new connection. Restored on an old connection |
+| db028ac let a silent region's readings expire instead of vanish | The old case fails, because its reference has seen no report ([V10](bugs/V10-open-line-gets-flow.md)). Restored with a reference that has |
 | ad10180 dropped seed 200114 from `test_unreported_trips.py`, a test of this round | The seed fails: a dead bus has 0.97 pu for 2.7 s. Expected failure |
 | ee48a3d dropped the planted bug `IgnoresTheNewestVersion` | The simulation no longer finds it, now that standing needs both peers. `test_silent_loss.py` still requires the state `incomplete`. Not restored |
 

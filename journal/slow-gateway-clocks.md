@@ -29,7 +29,7 @@ reboots into 1970 still replays a spool that a right clock stamped.
 
 ## Limits
 
-The client has since taken over the verdict on its earlier readings; see [S6](bug-S6-slow-clocks.md).
+The client has since taken over the verdict on its earlier readings; see [S6](bugs/S6-slow-clocks.md).
 
 - A clock that is slow by less than 1 s plus the wait for the connection's first batch is not proven slow.
 - Readings that a wrong clock stamped, and that are sent after it was corrected, cannot be told from a replay by the node.

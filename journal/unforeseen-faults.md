@@ -86,7 +86,7 @@ Three wrong guesses:
 ## What still fails
 
 This table is from before the [protection levels](protection-levels.md), which cover the first row.
-[E5](bug-E5-wrongly-connected-sensors.md) and [E7](bug-E7-wrong-connections.md) have the later state.
+[E5](bugs/E5-wrongly-connected-sensors.md) and [E7](bugs/E7-wrong-connections.md) have the later state.
 Each case is `python -m benchmarks.outside --faults FAULT --show SEED`.
 
 | Class | Cases | Why |

@@ -1,4 +1,4 @@
-"""An open bug of drained log nodes. It is in the README's known issues."""
+"""An open bug of drained log nodes. It is in docs/known-issues.md."""
 
 import asyncio
 

@@ -1,4 +1,4 @@
-"""Open bugs in the estimator's doubts about statuses and sensors. Each is in the README's known issues."""
+"""Open bugs in the estimator's doubts about statuses and sensors. Each is in docs/known-issues.md."""
 
 import numpy as np
 import pytest

@@ -1,4 +1,4 @@
-"""Open bugs of events that follow an opening. Each is in the README's known issues."""
+"""Open bugs of events that follow an opening. Each is in docs/known-issues.md."""
 
 import numpy as np
 import pytest

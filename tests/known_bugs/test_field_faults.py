@@ -1,4 +1,4 @@
-"""Open bugs of the estimator under field faults. Each is in the README's known issues.
+"""Open bugs of the estimator under field faults. Each is in docs/known-issues.md.
 
 A replay depends only on its seed, but rounding that differs between processors can change a search's course. So no
 expectation is strict.

@@ -1,4 +1,4 @@
-"""Open bugs that show only at 38,000 buses. Each is in the README's known issues.
+"""Open bugs that show only at 38,000 buses. Each is in docs/known-issues.md.
 
 A run needs an idle machine with 32 cores, so these tests run only with GRIDTWIN_FULL_SIZE_TESTS=1, and one at a time.
 """

@@ -1,4 +1,4 @@
-"""Open bugs of gateway clocks. Each is in the README's known issues."""
+"""Open bugs of gateway clocks. Each is in docs/known-issues.md."""
 
 import asyncio
 

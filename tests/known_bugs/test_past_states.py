@@ -1,4 +1,4 @@
-"""Open bugs of past states. Each is in the README's known issues."""
+"""Open bugs of past states. Each is in docs/known-issues.md."""
 
 import numpy as np
 import pytest

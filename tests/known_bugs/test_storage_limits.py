@@ -1,4 +1,4 @@
-"""Open bugs of storage, recovery and keys. Each is in the README's known issues."""
+"""Open bugs of storage, recovery and keys. Each is in docs/known-issues.md."""
 
 import asyncio
 import contextlib

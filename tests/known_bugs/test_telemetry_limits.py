@@ -1,4 +1,4 @@
-"""Open bugs of telemetry. Each is in the README's known issues."""
+"""Open bugs of telemetry. Each is in docs/known-issues.md."""
 
 import pytest
 

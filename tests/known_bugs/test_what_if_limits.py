@@ -1,4 +1,4 @@
-"""Open bugs of what-ifs. Each is in the README's known issues."""
+"""Open bugs of what-ifs. Each is in docs/known-issues.md."""
 
 import copy
 

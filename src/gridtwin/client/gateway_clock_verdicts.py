@@ -1,6 +1,6 @@
 """Judges a batch by the samples of the cluster clock before and after it was stamped. It reads no clock.
 
-See journal/bug-J4-J8-Q3-dated-clock-verdicts.md.
+See journal/bugs/J4-J8-Q3-dated-clock-verdicts.md.
 """
 
 import math

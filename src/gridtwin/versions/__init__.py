@@ -1,1 +1,1 @@
-"""Estimator workers, the sequencer, and stored versions."""
+"""Stored versions and answers: their encoding, and how they are read."""

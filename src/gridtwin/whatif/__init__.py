@@ -1,1 +1,1 @@
-"""Failure-spread simulation on one published version."""
+"""The what-if node: queues, runs and stores failure-spread simulations of one published version."""

@@ -1,0 +1,21 @@
+# S13-S16-S19-S20-S29-S32-S33-E23-E24: full-size runs miss targets of time and memory
+
+**Found by** earlier benchmarks. The storm misses its freshness (E23). Faults (S15), model changes (S14, E24), replay (S16), bursts of
+what-ifs (S32), overload (S20) and upgrades (S33) delay versions further; history queries can time out (S29); memory grows under faults and
+model changes (S13, S19).
+
+**Cause.** docs/performance.md and docs/scaling.md have what is known. The causes of S19 and S32 are not.
+
+**State.** Open; no speed work was done. [S17](S17-abandoned-scans.md), [L2](L2-scan-queue.md) and
+[K4](K4-replay-fills-narrow-uplink.md) removed causes of starvation and growth. Only the storm was measured again.
+
+**Test.** tests/known_bugs/test_full_size.py, which runs only on request, because it needs an idle machine with 32 cores. Its cases have not
+been run as tests. That of S33 restarts all workers together, as an upgrade does, but within one release.
+
+**Memory on a small grid.** A 50-minute run on 600 buses had 20,000 readings a second, retention of 10 minutes, 30 node faults, ten model changes and
+about 9,000 abandoned requests. Of another person's 1,105 reads, only one, to a node that was down, failed. The servers' memory by sixth was 5.53, 5.89, 5.99,
+5.98, 6.00 and 5.85 GiB. A history node grew by 60 MiB for 18 minutes, and then by 8 MiB. The busy what-if node grew by 0.6 MiB a minute to the end; its cache of
+versions is the suspected cause (Z39). At 7 requests a second, such a node grew by 55 MiB in 14 minutes, more slowly towards the end.
+With its caches cut from 32 MiB and 4,096 jobs to 1 MiB and 128, it grew by 4 MiB over 975 jobs with model changes. A small leak is not excluded.
+The checker reported one violation, of P13, because it asked for a version that retention had deleted.
+It still makes every request, and now accepts status 410 only for data that may have expired (`tests/rollout/test_checker_retention.py`).
