@@ -69,7 +69,7 @@ from gridtwin.estimation.publication import deadbands, relaxation
 from gridtwin.estimation.publication.settings import SettingLabeller
 from gridtwin.estimation.publication.states import StateBuilder
 from gridtwin.estimation.rounds import Change, Round
-from gridtwin.estimation.solver import convergence, critical, roots, sparse, starts
+from gridtwin.estimation.solver import convergence, critical, products, roots, sparse, starts
 from gridtwin.estimation.solver.structure_cache import RETAINED_STRUCTURE_COUNT, StructureCache
 from gridtwin.estimation.solver.variances import Variances
 from gridtwin.model.frame import NO_AGE_US, Frame, QuantityFlag
@@ -708,6 +708,7 @@ class Area:
         relaxation.relax_unmeasured_branches(tables, np.zeros(self._gateway_count, np.bool_))
         critical.add_critical_errors(tables, structure, np.zeros(len(tables.rows)))
         critical.mark_dependent_rows(tables, structure, np.zeros(len(tables.rows)))
+        products.compute_covariance_product(structure, np.zeros(len(tables.rows)))
         convergence.drop_diverging_rows(tables, TOLERANCE_SIGMAS)
         convergence.mark_unexplained_buses(tables, self._scores, 1.0)
 

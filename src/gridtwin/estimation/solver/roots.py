@@ -8,7 +8,7 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray
 from gridtwin.estimation.network.layout import MODE_SERIES, MODE_SHORT, Structure, Tables
-from gridtwin.estimation.solver.sparse import multiply_covariance
+from gridtwin.estimation.solver.products import compute_covariance_product
 
 MAX_UNSTABLE_VOLTAGE_PU = 0.9
 """Selects the buses that are tested: those below the operating band."""
@@ -33,9 +33,9 @@ def find_unstable_bus(tables: Tables, structure: Structure) -> int | None:
         return None
     bus = int(buses[tables.estimate_point[buses, 1].argmin()])
     injection = 2 * (tables.injection_start + bus) + np.arange(2)
-    factors, covariances = np.zeros((2, len(tables.rows)))
+    factors = np.zeros(len(tables.rows))
     factors[2 * bus + 1] = 1.0
-    multiply_covariance(structure, factors, covariances)
+    covariances = compute_covariance_product(structure, factors)
     limits = MIN_UNSTABLE_CORRELATION**2 * covariances[2 * bus + 1] * tables.rows["variance"][injection]
     is_unstable = (covariances[injection] < 0).all() and (covariances[injection] ** 2 > limits).any()
     return bus if is_unstable else None

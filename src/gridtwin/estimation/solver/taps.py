@@ -5,7 +5,7 @@ import numpy as np
 from gridtwin.arrays import BoolArray, FloatArray
 from gridtwin.estimation.network.layout import MODE_SERIES, MODE_SHORT, Structure, Tables
 from gridtwin.estimation.parameters import SEARCH_SIGMAS, SHIFT_SIGMA_RAD, TAP_SIGMA
-from gridtwin.estimation.solver.sparse import multiply_covariance
+from gridtwin.estimation.solver.products import compute_covariance_product
 
 
 def is_tap_critical(tables: Tables, structure: Structure, branch: int, is_adjustable: BoolArray) -> bool:
@@ -20,9 +20,8 @@ def is_tap_critical(tables: Tables, structure: Structure, branch: int, is_adjust
         return True
     for part in np.flatnonzero(is_adjustable).tolist():
         changes = _differentiate_rows(tables, structure, branch, part) * (SHIFT_SIGMA_RAD, TAP_SIGMA)[part]
-        weighted, absorbed = tables.rows["weight"] * changes, np.zeros(len(changes))
-        multiply_covariance(structure, weighted, absorbed)
-        if weighted @ (changes - absorbed) >= SEARCH_SIGMAS**2:
+        weighted = tables.rows["weight"] * changes
+        if weighted @ (changes - compute_covariance_product(structure, weighted)) >= SEARCH_SIGMAS**2:
             return False
     return True
 
