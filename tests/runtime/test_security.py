@@ -85,6 +85,12 @@ def test_adding_a_host_keeps_existing_secrets(security):
     perform_handshake(added.mutual_client_context, security.get_node_server_context(ADDRESS))
 
 
+def test_incarnations_with_the_same_keys_refuse_each_others_node_token(security):
+    first, second = (Security(security.paths.directory, ADDRESS.host, incarnation_id=name) for name in "ab")
+    assert first.node_token not in second.accepted_node_tokens + security.accepted_node_tokens
+    assert security.node_token not in first.accepted_node_tokens
+
+
 def test_adding_a_node_never_creates_another_cluster_key(tmp_path):
     save_config(ClusterConfig(1, place_nodes(Layout(), ["a", "b", "c"])), tmp_path / "cluster.toml")
     with pytest.raises(InvalidInputError, match=r"ca\.key is required to issue a certificate for host=d"):

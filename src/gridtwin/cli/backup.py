@@ -58,6 +58,9 @@ def restore_backup(
     directory: Annotated[Path, typer.Argument(help="The cluster's new directory, which must be empty or absent.")],
     snapshot: Annotated[int | None, typer.Option(min=1, help="As `backup` printed it. Default: the newest.")] = None,
     host: Annotated[str | None, typer.Option(help="With several machines, the one on which this runs.")] = None,
+    incarnation: Annotated[
+        str | None, typer.Option(help="With --host, as the restore of the administrator's directory printed it.")
+    ] = None,
     data_directory: Annotated[str | None, typer.Option(help="Replaces the configured one.")] = None,
     archive: Annotated[str | None, typer.Option(help="The restored cluster's archive, or 'none'.")] = None,
     archive_mirror: Annotated[str | None, typer.Option(help="A second location for the archive.")] = None,
@@ -73,7 +76,9 @@ def restore_backup(
     from gridtwin.backup.restore import RestoreOptions, restore_cluster
     from gridtwin.model.times import format_time
 
-    options = RestoreOptions(snapshot, host, data_directory, archive, archive_mirror, archive_is_redundant, accept_loss)
+    options = RestoreOptions(
+        snapshot, host, data_directory, archive, archive_mirror, archive_is_redundant, accept_loss, incarnation
+    )
     state = restore_cluster(_open_backup(location, endpoint_url), directory.absolute(), options, _report_progress)
     typer.echo(
         f"Restored versions up to {state.version}, as of {format_time(state.as_of_us)}. "

@@ -119,6 +119,9 @@ class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omi
     model_path: str = "model"
     secrets_directory: str = "secrets"
     data_directory: str = "data"
+    incarnation_id: str | None = None
+    """Drawn by `gridtwin cluster init` and by `gridtwin restore`; never edit it. Nodes, disks and metadata of different
+    incarnations do not mix. A cluster that 0.4.0 or earlier has created has none. See journal/incarnations.md."""
     tls: TlsMode = "off_loopback"
     public_hosts: tuple[str, ...] = ()
     """The names or addresses of proxies and NAT that clients dial. `gridtwin cluster certify` adds them to every

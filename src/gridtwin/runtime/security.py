@@ -78,7 +78,13 @@ def read_key(path: Path) -> bytes:
 class Security:
     """`host` selects the certificate that this process presents. Each `get_*_context` returns None for plain TCP."""
 
-    def __init__(self, secrets_directory: Path, host: str = "127.0.0.1", tls: TlsMode = "off_loopback") -> None:
+    def __init__(
+        self,
+        secrets_directory: Path,
+        host: str = "127.0.0.1",
+        tls: TlsMode = "off_loopback",
+        incarnation_id: str | None = None,
+    ) -> None:
         self.paths = SecretPaths(secrets_directory)
         self.certificate_path = self.paths.get_host_certificate(host)
         self._tls = tls
@@ -89,7 +95,9 @@ class Security:
                 )
         key_paths = (self.paths.cluster_key, self.paths.next_cluster_key, self.paths.previous_cluster_key)
         keys = [read_key(path) for path in key_paths if path.exists()]
-        self.accepted_node_tokens = [hmac.digest(key, b"node token", "sha256") for key in keys]
+        # A restore keeps the keys, so only `incarnation_id` separates its nodes from those of the earlier cluster.
+        purpose = b"node token" + (incarnation_id or "").encode()
+        self.accepted_node_tokens = [hmac.digest(key, purpose, "sha256") for key in keys]
         self.node_token = self.accepted_node_tokens[0]
         self.credentials = create_registry(keys)
 
@@ -100,7 +108,7 @@ class Security:
         if host is None:
             available_hosts = (node.host for node in config.nodes if paths.get_host_certificate(node.host).exists())
             host = next(available_hosts, config.nodes[0].host)
-        return cls(paths.directory, host, config.tls)
+        return cls(paths.directory, host, config.tls, config.incarnation_id)
 
     def get_node_server_context(self, address: Address) -> ssl.SSLContext | None:
         return self._node_server_context if requires_tls(self._tls, address) else None
