@@ -77,7 +77,7 @@ async def test_no_claim_is_sent_before_the_evidence_of_a_pause_is_synced(shard, 
         client._on_connected = lambda: contents.append(json.loads(path.read_bytes()))
         client.start()
         await wait_until(lambda: contents)
-    assert any(entry["period"]["stored_until_us"] for entry in contents[0]["entries"].values())
+    assert any(entry["period"]["stored_until_us"] for entry in contents[0]["copy"]["document"]["entries"].values())
 
 
 async def test_repeated_undecided_samples_do_not_hold_back_a_spooled_batch(shard):

@@ -11,7 +11,7 @@ from typing import Any, Self
 import structlog
 
 from gridtwin.client.gateway_addresses import AddressBook
-from gridtwin.client.gateway_clock import ClockChange, GatewayClock
+from gridtwin.client.gateway_clock import ClockChange, GatewayClock, convert_time_us
 from gridtwin.client.gateway_clock_verdicts import ClockStamp, TimeSource
 from gridtwin.client.gateway_delivery import BacklogSource, Callbacks, Delivery
 from gridtwin.client.gateway_link import SslContextSource
@@ -220,6 +220,7 @@ class GatewayClient:
 
     def report_gap(self, time_us: int) -> None:
         """Declare that on-change reports up to `time_us` may be missing. Report every position again afterwards."""
+        time_us = convert_time_us("time_us", time_us)
         self._advance_time()
         if self._buffer is not None:
             self._buffer.forget_positions()
@@ -248,6 +249,8 @@ class GatewayClient:
         With reported_until_us=0 the batch makes no such claim. `body` must not change afterwards. A body that exceeds
         MAX_READING_COUNT is split, and each part has its own callbacks.
         """
+        base_time_us = convert_time_us("base_time_us", base_time_us)
+        reported_until_us = convert_time_us("reported_until_us", reported_until_us)
         try:
             self._check_capacity()
         except UnavailableError:
@@ -424,7 +427,7 @@ class GatewayClient:
         # Only the Welcome of the live channel sets the translation.
         sensor_id = next(filter(None, self._buffer.sensors.ids), None) if self._buffer is not None else None
         sensor_id = sensor_id if channel == "live" else None
-        time_us = int(self._clock.read_time_us())
+        time_us = self._clock.read_time_us()
         return wire.Hello(self.gateway_id, self._credential, channel, needs_sensors, table_hash, time_us, sensor_id)
 
     def _adopt_sensors(self, buffer: ReadingBuffer, sensors: wire.SensorTable, now_us: int) -> None:

@@ -3,6 +3,7 @@
 import bisect
 import functools
 import math
+import operator
 import time
 import zlib
 from collections import deque
@@ -23,6 +24,7 @@ from gridtwin.client.gateway_clock_verdicts import (
     ClockStatus,
     TimeSource,
 )
+from gridtwin.errors import InvalidInputError
 from gridtwin.model.sensors import Quality
 from gridtwin.model.times import get_monotonic_time_us
 from gridtwin.protocol.batch import (
@@ -65,11 +67,21 @@ def read_boot_id() -> int:
         return 0
 
 
+def convert_time_us(name: str, value: int) -> int:
+    """Return the parameter `name` as a Python integer. It may be one of NumPy, which can overflow and is not JSON."""
+    try:
+        return operator.index(value)
+    except TypeError:
+        raise InvalidInputError(
+            f"{name}={value!r} is invalid; expected an integer count of microseconds since 1970"
+        ) from None
+
+
 class GatewayClock:
     def __init__(self, read_time_us: Callable[[], int], max_idle_s: float) -> None:
         """More than `max_idle_s` between two calls of `advance_time` is a pause."""
-        self.read_time_us = read_time_us
-        self.time_us = read_time_us()
+        self.read_time_us: Callable[[], int] = lambda: convert_time_us("clock()", read_time_us())
+        self.time_us = self.read_time_us()
         """Of the last `advance_time`. It increases strictly within an epoch."""
         self.step_us = 0
         """By how much the last `advance_time` found the clock changed."""

@@ -13,7 +13,7 @@ import msgspec
 import structlog
 
 from gridtwin.client.gateway_addresses import AddressBook
-from gridtwin.client.gateway_clock import MIN_SAMPLE_INTERVAL_S, GatewayClock, needs_next_sample
+from gridtwin.client.gateway_clock import MIN_SAMPLE_INTERVAL_S, GatewayClock, convert_time_us, needs_next_sample
 from gridtwin.client.gateway_clock_verdicts import ClockPeriod, ClockStamp
 from gridtwin.client.gateway_congestion import ReplayWindow, read_queue_delay_s
 from gridtwin.client.gateway_link import Link, SslContextSource
@@ -414,6 +414,8 @@ class _ReplayChannel(_Channel):
         batch = self.source.read_batch(min(credit, MAX_READING_COUNT)) if self.source else None
         if batch is None:
             return None
+        for name in ("base_time_us", "reported_from_us", "reported_until_us"):
+            setattr(batch, name, convert_time_us(name, getattr(batch, name)))
         return self.delivery.create_item(batch, now_s, self.delivery.callbacks.clock.find_stamp(batch))
 
 
@@ -600,8 +602,8 @@ class Delivery:
     async def _spool_in_background(self, items: list[_Item]) -> None:
         try:
             await self._spool_items(items)
-        except OSError as error:
-            logger.error("spool_write_failed", error=str(error))
+        except Exception as error:
+            logger.error("spool_write_failed", error=repr(error))
             self._next_spool_s = time.monotonic() + SPOOL_DELAY_S
         finally:
             self._spool_task = None
@@ -611,12 +613,12 @@ class Delivery:
         items = [item for item in items if item.batch is not None]
         if not items:
             return
-        records = [create_record(item.batch, item.stamp) for item in items if item.batch]
         for item in items:
             item.may_be_spooled = True
         try:
+            records = [create_record(item.batch, item.stamp) for item in items if item.batch]
             locations = await asyncio.to_thread(self._spool.write_batches, records)
-        except OSError:
+        except BaseException:
             self._unspooled.extendleft(reversed(items))
             raise
         for item, location in zip(items, locations, strict=True):

@@ -114,8 +114,8 @@ class ReadingBuffer:
         except InvalidInputError:
             self._void_sensor(wire_index, 0.0, Quality.INVALID, now_us)
             raise
-        time_us = self._create_stamp(wire_index, now_us) if event_time_us is None else event_time_us
-        reading = _Reading(wire_index, time_us, number, quality)
+        time_us = self._create_stamp(wire_index, now_us) if event_time_us is None else int(event_time_us)
+        reading = _Reading(wire_index, time_us, number, quality := int(quality))
         if event_time_us is not None:
             self._timed_reports.append(reading)
         is_mistimed = time_us > now_us + MAX_CLOCK_LEAD_US or bool(quality & _FUTURE)
@@ -124,7 +124,7 @@ class ReadingBuffer:
         if is_mistimed:
             self._mistimed_readings.append(reading)
             self._positions.pop(wire_index, None)
-            quality = int(quality) & ~_FUTURE | _UNSYNCHRONIZED
+            quality = quality & ~_FUTURE | _UNSYNCHRONIZED
             invalidation = _Reading(wire_index, self._create_stamp(wire_index, now_us), number, quality)
             self._append_reading(invalidation, self._invalidations)
             return
@@ -307,5 +307,5 @@ def _validate_stamp(event_time_us: int | None, quality: int) -> None:
         raise InvalidInputError(
             f"event_time_us={event_time_us!r} is invalid; expected an integer count of microseconds since 1970"
         )
-    if not isinstance(quality, int) or not 0 <= quality <= 0xFF:
+    if not isinstance(quality, numbers.Integral) or not 0 <= quality <= 0xFF:
         raise InvalidInputError(f"quality={quality!r} is invalid; expected a combination of Quality flags")
