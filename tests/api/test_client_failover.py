@@ -69,22 +69,6 @@ async def test_a_subscription_yields_although_another_stays_ahead(cluster):
     assert (pending.result().version, client.highest_version) == (1, 2)
 
 
-async def test_the_model_of_a_cluster_that_has_no_parameters_for_it(cluster, monkeypatch):
-    await cluster.publish()
-    model_hash, client = (await cluster.create_client().get_model()).model_hash, cluster.create_client()
-    get_typed = client.get_typed
-
-    async def refuse_parameters(path, parameters, result_type):
-        if names := [name for name, value in parameters.items() if value is not None]:
-            raise InvalidInputError(f"parameter {names[0]!r} is unknown; {path} takes none")
-        return await get_typed(path, parameters, result_type)
-
-    monkeypatch.setattr(client, "get_typed", refuse_parameters)
-    assert (await client.get_model(model_hash)).model_hash == (await client.get_past_model(1)).model_hash == model_hash
-    with pytest.raises(NotFoundError, match="model_hash='other'"):
-        await client.get_model("other")
-
-
 def test_breaker_events_without_bounds_are_listed():
     fields = {"breaker_id": "cb", "first_event_time": "t", "last_event_time": "t", "change_count": 1}
     fields |= {"previous_position": "closed", "position": "open", "is_chatter": False}

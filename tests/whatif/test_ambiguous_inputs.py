@@ -19,7 +19,7 @@ def test_a_bus_whose_load_and_storage_are_off_loses_nothing(tmp_path):
     pandapower.create_load(model, 1, 60, 5)
     pandapower.create_storage(model, 1, -50, 100)
     result = run_actions(*estimate_network(tmp_path, model, solve_network(truth)), [("lose_branch", 0)])
-    assert result.lost_mw < 5 or result.outcome_range is not None
+    assert result.outcome_range.min_lost_mw < 5
 
 
 def test_a_plant_that_draws_auxiliary_power_loses_only_that(tmp_path):
@@ -80,6 +80,39 @@ def test_a_changed_flow_through_a_ring_has_a_warning(tmp_path):
     for lost_line, is_ring_closed in ((0, True), (3, False)):
         warnings = run_actions(system, state, [("lose_branch", lost_line)]).warnings
         assert any("ring" in text for text in warnings) == is_ring_closed
+
+
+def estimate_ring(directory, reactances_ohm, loads_mw):
+    """Return the true network, its system and its state. Lines 0 to 2 are couplers, and 4 and 5 feed the loads."""
+    truth = create_network(6, (1, 2), (1, 3), (2, 3), (0, 1), (2, 4), (3, 5))
+    truth.line.loc[[0, 1, 2], "r_ohm_per_km"], truth.line.loc[[0, 1, 2], "x_ohm_per_km"] = 0.0, reactances_ohm
+    pandapower.create_ext_grid(truth, 0)
+    pandapower.create_loads(truth, [4, 5], loads_mw, [load_mw / 10 for load_mw in loads_mw])
+    model = copy.deepcopy(truth)
+    model.line.loc[[0, 1, 2], "x_ohm_per_km"] = 0.0
+    pandapower.set_user_pf_options(truth, tolerance_mva=1e-5)
+    return truth, *estimate_network(directory, model, solve_network(truth))
+
+
+@pytest.mark.parametrize("reactances_ohm", [(0.002, 0.002, 0.008), (0.002, 0.002, 0.0005), (0.02, 0.001, 0.003)])
+@pytest.mark.parametrize("loads_mw", [(100, 100), (150, 20)])
+def test_a_ring_of_couplers_has_bounds_that_cover_its_true_split(tmp_path, reactances_ohm, loads_mw):
+    """Z78: a coupler between equal loads carries nothing, so every impedance of it gives the same readings."""
+    truth, system, state = estimate_ring(tmp_path, reactances_ohm, loads_mw)
+    result, expected = run_actions(system, state, [("lose_branch", 5)]), solve_network(truth, [5]).res_line
+    assert not {0, 1, 2} & {item.branch_id for item in result.flow_changes}
+    assert sorted(item.branch_id for item in result.flow_bounds) == [0, 1, 2]
+    for item in result.flow_bounds:
+        assert item.min_p_from_mw <= expected.p_from_mw[item.branch_id] <= item.max_p_from_mw
+        assert item.max_p_from_mw - item.min_p_from_mw < 2.1 * min(loads_mw)
+        assert item.max_loading_percent >= expected.loading_percent[item.branch_id]
+
+
+def test_a_ring_that_loses_all_its_load_has_no_flow(tmp_path):
+    _, system, state = estimate_ring(tmp_path, (0.02, 0.001, 0.003), (150, 20))
+    result = run_actions(system, state, [("lose_branch", 4), ("lose_branch", 5)])
+    assert result.flow_bounds == []
+    assert [get_final_flow(system, state, result, line) for line in range(3)] == pytest.approx([0, 0, 0], abs=0.1)
 
 
 def test_the_range_covers_a_load_and_storage_that_are_both_on_or_both_off(tmp_path):
@@ -178,4 +211,7 @@ def run_with_hidden_unit(directory, is_in_service):
 
 @pytest.mark.parametrize("is_in_service", [False, True])
 def test_an_island_that_depends_on_an_unconfirmed_unit_has_a_warning(tmp_path, is_in_service):
-    assert any("[2], keep an island" in text for text in run_with_hidden_unit(tmp_path, is_in_service).warnings)
+    """Z86: online at 0 MW and 0 Mvar, or offline, gives the same readings."""
+    result = run_with_hidden_unit(tmp_path, is_in_service)
+    assert any("[2], keep an island" in text for text in result.warnings)
+    assert (result.outcome_range.min_lost_mw, result.outcome_range.max_lost_mw) == pytest.approx((0, 50), abs=0.1)

@@ -7,8 +7,10 @@ import pandapower
 import pandapower.networks
 import pytest
 
+from gridtwin.cli.whatif import _format_job
 from gridtwin.model.importers import load_model
-from tests.whatif.cases import create_exact_state, create_system, run_actions
+from gridtwin.protocol.what_if import WhatIfJob
+from tests.whatif.cases import create_exact_state, create_system, get_loss_range, run_actions
 from tests.whatif.networks import create_network, estimate_network, get_final_flow, list_trips, solve_network
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -52,7 +54,8 @@ def test_end_that_only_the_model_keeps_open_behind_a_closed_breaker_is_an_assump
         losses_mw = [variant.lost_mw for variant in result.outcome_range.variants]
         assert losses_mw == pytest.approx([0, 25], abs=1)
     else:
-        assert (result.assumed_branch_ends, result.outcome_range) == ([], None)
+        assert (result.assumed_branch_ends, result.warnings) == ([], [])
+        assert get_loss_range(result) == pytest.approx((25, 25), abs=0.1)
 
 
 @pytest.mark.parametrize("line", range(2, 10))
@@ -123,7 +126,7 @@ def test_generator_beside_a_load_off_its_schedule_stays_within_its_limits(tmp_pa
     result = run_actions(system, state, [("lose_generator", 1)])
     assert get_final_flow(system, state, result, 1) == pytest.approx(load_mw, abs=1)
     assert [(item.generator_id, round(item.p_mw)) for item in result.assumed_outputs] == [(1, 20)]
-    assert result.outcome_range is not None
+    assert any("1 unknown generator outputs" in warning for warning in result.warnings)
     assert run_actions(system, state, [("lose_branch", 1)]).lost_mw == pytest.approx(load_mw, abs=0.1)
 
 
@@ -233,4 +236,36 @@ def test_steps_name_the_buses_that_shed_load_or_are_restored(tmp_path):
     (step,) = run_actions(system, state, [("lose_branch", 0)]).steps
     assert (step.shed_bus_ids, step.restored_bus_ids) == ([1], [])
     (step,) = run_actions(system, state, [("close_breaker", "cb2from"), ("close_breaker", "cb2to")]).steps
-    assert (step.shed_bus_ids, step.restored_bus_ids) == ([], [3])
+    assert (step.shed_bus_ids, step.restored_bus_ids, step.closed_branch_ids) == ([], [3], [2])
+
+
+@both_modes
+@pytest.mark.parametrize(
+    ("action", "cause", "remaining_mw"),
+    [
+        (("open_breaker", "cb2from"), "separated", 0),
+        (("lose_branch", 1), "separated", 15),
+        (("lose_generator", 1), "tripped", 0),
+        (("lose_substation", "B3"), "de_energized", 0),
+    ],
+)
+def test_lost_generation_is_reported_however_it_is_lost(tmp_path, action, cause, remaining_mw, mode):
+    model = create_supplied_network(4, (0, 1), (1, 2), (2, 3))
+    model.line["r_ohm_per_km"] = 0.01
+    pandapower.create_loads(model, [1, 2], [200, 15])
+    pandapower.create_gen(model, 3, 155, 1.02, max_p_mw=200)
+    result = run_actions(*estimate_network(tmp_path, model), [action], mode)
+    (unit,) = result.lost_generators
+    assert (unit.generator_id, unit.cause, result.lost_mw) == (1, cause, 0)
+    expected = 155, remaining_mw, 155 - remaining_mw
+    assert (unit.base_p_mw, unit.p_mw, result.lost_generation_mw) == pytest.approx(expected, abs=0.1)
+    job = WhatIfJob(id="", link="", status="done", version=1, as_of="", mode=mode, actions=[], result=result)
+    assert f"Generation lost: {155 - remaining_mw:.1f} MW" in _format_job(job)
+
+
+def test_a_unit_that_follows_a_loss_of_load_is_not_lost(tmp_path):
+    model = create_network(3, (0, 1), (0, 2))
+    pandapower.create_gen(model, 0, 100, slack=True, max_p_mw=200)
+    pandapower.create_loads(model, [1, 2], [70, 30])
+    result = run_actions(*estimate_network(tmp_path, model), [("lose_branch", 1)])
+    assert (result.lost_generators, result.lost_generation_mw) == ([], 0)

@@ -1,7 +1,8 @@
 """`gridtwin what-if`: run, show and cancel failure-spread simulations."""
 
-from collections.abc import Iterator
-from typing import Annotated, Any
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import Annotated, Any, TypeVar
 
 import msgspec
 import typer
@@ -9,11 +10,22 @@ import typer
 from gridtwin.cli.client_options import ProfileOption
 from gridtwin.protocol.names import find_element_id
 from gridtwin.protocol.operator import GridModel
-from gridtwin.protocol.what_if import Action, WhatIfJob
+from gridtwin.protocol.what_if import (
+    Action,
+    FlowBound,
+    FlowChange,
+    LimitViolation,
+    LostGenerator,
+    Step,
+    Variant,
+    WhatIfJob,
+)
 
 JsonOption = Annotated[bool, typer.Option("--json", help="Print the whole job as JSON.")]
 IdsOption = Annotated[list[str] | None, typer.Option(metavar="ID", help="An ID or a name. Can be repeated.")]
 MAX_PRINTED_COUNT = 10
+MAX_VARIANT_VIOLATION_COUNT = 3
+_Item = TypeVar("_Item")
 
 
 def run_what_if(
@@ -103,27 +115,74 @@ def _format_job(job: WhatIfJob) -> Iterator[str]:
         yield f"Energized islands: {result.island_count}"
     if result.restored_mw:
         yield f"Restored: {result.restored_mw:.1f} MW of assumed load"
-    if result.outcome_range:
-        yield f"Range over unknown inputs: {result.outcome_range.min_lost_mw} to {result.outcome_range.max_lost_mw} MW"
-    for step in result.steps:
-        yield (
-            f"{step.time_s:8.1f} s  {step.cause:13}  opens branches {step.opened_branch_ids}; "
-            f"loses {len(step.lost_bus_ids)} buses and {step.lost_mw:.1f} MW"
-        )
-    for flow in result.flow_changes[:MAX_PRINTED_COUNT]:
-        before = "unknown" if flow.base_p_from_mw is None else f"{flow.base_p_from_mw:.1f} MW ({flow.base_label})"
-        loading = "" if flow.loading_percent is None else f", loading {flow.loading_percent:.0f}%"
-        yield f"Final flow in branch {flow.branch_id}: {before} -> {flow.p_from_mw:.1f} MW{loading} ({flow.label})"
-    if len(result.flow_changes) > MAX_PRINTED_COUNT:
-        yield f"Final: {len(result.flow_changes) - MAX_PRINTED_COUNT} more changed flows; see --json"
+    if result.lost_generation_mw:
+        yield f"Generation lost: {result.lost_generation_mw:.1f} MW"
+    yield from _format_items(result.lost_generators, _format_lost_generator, "lost generators")
+    if (span := result.outcome_range) is not None:
+        yield f"Range over unknown inputs: {span.min_lost_mw} to {span.max_lost_mw} MW"
+        yield from map(_format_variant, span.variants)
+    yield from map(_format_step, result.steps)
+    yield from _format_items(result.flow_changes, _format_flow, "changed flows")
+    yield from _format_items(result.flow_bounds, _format_flow_bound, "undetermined flows")
     for title, violations in (("Final", result.violations), ("Existing", result.existing_violations)):
-        for item in violations[:MAX_PRINTED_COUNT]:
-            value = f"{'at least ' * item.is_lower_bound}{item.value:g}"
-            yield f"{title} {item.kind} at {item.element_id}: {value} ({item.label})"
-        if len(violations) > MAX_PRINTED_COUNT:
-            yield f"{title}: {len(violations) - MAX_PRINTED_COUNT} more violations; see --json"
+        yield from _format_items(violations, partial(_format_violation, title), f"{title.lower()} violations")
+    yield from _format_items(
+        result.near_pickups,
+        lambda item: f"Near its relay's pickup: branch {item.branch_id}, at {item.pickup_percent:.0f}%",
+        "branches near their pickup",
+    )
+    yield from _format_items(
+        [item for item in result.assumed_units if item.is_relevant],
+        lambda item: f"Assumed: generator {item.generator_id} is {item.status} ({item.source})",
+        "assumed statuses near the change",
+    )
+    yield from _format_items(
+        [item for item in result.assumed_buses if item.is_relevant],
+        lambda item: f"Assumed: bus {item.bus_id} is {'de-' * (not item.is_energized)}energized ({item.reason})",
+        "assumed energizations near the change",
+    )
     yield from (f"Assumed: {text}" for text in result.assumptions)
     yield from (f"Warning: {text}" for text in (*result.warnings, *job.warnings))
+
+
+def _format_items(items: list[_Item], format_item: Callable[[_Item], str], description: str) -> Iterator[str]:
+    yield from map(format_item, items[:MAX_PRINTED_COUNT])
+    if len(items) > MAX_PRINTED_COUNT:
+        yield f"{len(items) - MAX_PRINTED_COUNT} more {description}; see --json"
+
+
+def _format_lost_generator(unit: LostGenerator) -> str:
+    return f"  Generator {unit.generator_id}: {unit.base_p_mw:.1f} MW -> {unit.p_mw:.1f} MW ({unit.cause})"
+
+
+def _format_variant(variant: Variant) -> str:
+    loss = "no solution" if variant.lost_mw is None else f"{variant.lost_mw:.1f} MW lost"
+    violations = [_format_violation("also", item) for item in variant.violations[:MAX_VARIANT_VIOLATION_COUNT]]
+    return f"  With {variant.description}: {'; '.join([loss, *violations])}"
+
+
+def _format_step(step: Step) -> str:
+    closing = f"closes branches {step.closed_branch_ids}; " * bool(step.closed_branch_ids)
+    return (
+        f"{step.time_s:8.1f} s  {step.cause:13}  opens branches {step.opened_branch_ids}; {closing}"
+        f"loses {len(step.lost_bus_ids)} buses and {step.lost_mw:.1f} MW"
+    )
+
+
+def _format_flow(flow: FlowChange) -> str:
+    before = "unknown" if flow.base_p_from_mw is None else f"{flow.base_p_from_mw:.1f} MW ({flow.base_label})"
+    loading = "" if flow.loading_percent is None else f", loading {flow.loading_percent:.0f}%"
+    return f"Final flow in branch {flow.branch_id}: {before} -> {flow.p_from_mw:.1f} MW{loading} ({flow.label})"
+
+
+def _format_flow_bound(bound: FlowBound) -> str:
+    loading = "" if bound.max_loading_percent is None else f", loading at most {bound.max_loading_percent:.0f}%"
+    span = f"{bound.min_p_from_mw:.1f} to {bound.max_p_from_mw:.1f} MW"
+    return f"Final flow in branch {bound.branch_id}: unknown, within {span}{loading} (simulated)"
+
+
+def _format_violation(title: str, item: LimitViolation) -> str:
+    return f"{title} {item.kind} at {item.element_id}: {'at least ' * item.is_lower_bound}{item.value:g} ({item.label})"
 
 
 def register(app: typer.Typer) -> None:

@@ -13,7 +13,6 @@ from gridtwin.client.operator_telemetry import TelemetryClient
 from gridtwin.client.operator_transport import Parameters
 from gridtwin.client.operator_update import CurrencyClaim, Update, read_monotonic_clock_s
 from gridtwin.client.operator_what_if import WhatIfClient
-from gridtwin.errors import InvalidInputError, NotFoundError
 from gridtwin.model.times import format_optional_time
 from gridtwin.protocol import operator as wire
 from gridtwin.protocol.subscription import decode_update
@@ -40,14 +39,14 @@ class OperatorClient(AlarmClient, HistoryClient, TelemetryClient, WhatIfClient):
         """
         model = self._model
         if model is None or model.model_hash != model_hash:
-            model = self._model = await self._fetch_model({"model_hash": model_hash})
+            model = self._model = await self.get_typed("/v1/model", {"model_hash": model_hash}, wire.GridModel)
             self.fetched_model_hashes.add(model.model_hash)
         return model
 
     async def get_past_model(self, time_us: int | None, known_at: int | None = None) -> wire.GridModel:
         """Return the model whose IDs a history query with these arguments takes."""
         parameters: Parameters = {"time": format_optional_time(time_us), "known_at": known_at}
-        model = await self._fetch_model(parameters)
+        model = await self.get_typed("/v1/model", parameters, wire.GridModel)
         self.fetched_model_hashes.add(model.model_hash)
         return model
 
@@ -128,18 +127,6 @@ class OperatorClient(AlarmClient, HistoryClient, TelemetryClient, WhatIfClient):
         return await self.get_typed(
             "/v1/audit", {"limit": limit, "before": before, "name": name}, list[wire.AuditRecord]
         )
-
-    async def _fetch_model(self, parameters: Parameters) -> wire.GridModel:
-        try:
-            return await self.get_typed("/v1/model", parameters, wire.GridModel)
-        except InvalidInputError as error:
-            if not any(f"parameter {name!r} is unknown" in str(error) for name in parameters):
-                raise
-        # A cluster of release 0.2.0 has only one model, and so no parameters to select it.
-        model = await self.get_typed("/v1/model", {}, wire.GridModel)
-        if (model_hash := parameters.get("model_hash")) and model_hash != model.model_hash:
-            raise NotFoundError(f"{model_hash=} is unknown; the cluster has only {model.model_hash!r}")
-        return model
 
     def _record_version(self, version: int) -> None:
         self.highest_version = max(self.highest_version, version)

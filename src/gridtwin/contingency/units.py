@@ -9,8 +9,6 @@ from gridtwin.model.grid import Buses, CapabilityCurves, Generators
 
 EXTERNAL_GRID_CAPACITY_MW = 1e5
 LOAD_UNCERTAINTY = 0.25
-MAX_AUXILIARY_FRACTION = 0.2
-"""The most that a stopped plant is assumed to draw, relative to its schedule."""
 
 
 @dataclass(frozen=True)
@@ -20,10 +18,6 @@ class Division:
     load_mva: ComplexArray
     output_range_mw: FloatArray
     """Shape (2, generator_count): the outputs that other divisions give. Equal where the injection is the output."""
-    alternative_change_mw: FloatArray
-    """At a bus that draws more than its scheduled load: the change from running to stopped, or the reverse."""
-    is_stopped: BoolArray
-    """The generators whose bus draws only auxiliary power."""
 
 
 def divide_injections(
@@ -58,11 +52,7 @@ def divide_injections(
     is_load_refuted = (rest_mw < np.minimum(bus_low_mw, 0) - np.nan_to_num(tolerance_mw)) & (has_load | ~buses.is_slack)
     is_load_refuted &= has_load | (sum_by_bus(is_terminal) == 0)
     limited_mw = np.clip(rest_mw, bus_low_mw, np.maximum(bus_high_mw, injection_mva.real))
-    may_be_stopped = is_load_refuted & ~buses.is_slack & (sum_by_bus(is_terminal | (low_mw < 0)) == 0)
-    # A small withdrawal needs no unscheduled load that almost equals the scheduled generation.
-    is_stopped = may_be_stopped & (-injection_mva.real <= MAX_AUXILIARY_FRACTION * bus_scheduled_mw)
-    is_stopped &= np.isfinite(tolerance_mw)
-    generation_mw = np.select([is_stopped, is_load_refuted, has_load], [0, bus_scheduled_mw, limited_mw], rest_mw)
+    generation_mw = np.select([is_load_refuted, has_load], [bus_scheduled_mw, limited_mw], rest_mw)
 
     deviation_mw = np.clip(generation_mw, bus_low_mw, bus_high_mw) - bus_scheduled_mw
     # A unit that is not scheduled to consume does so only after the others at its bus have reached their minimum.
@@ -76,11 +66,10 @@ def divide_injections(
     # Units that regulate voltage take the rest of Q. Without one, the load does, or else the other units.
     is_regulating = ~np.isnan(generators.voltage_setpoint_pu)
     has_regulator = sum_by_bus(is_regulating) > 0
-    scheduled_mvar = generators.q_mvar * ~is_stopped[bus]
-    rest_mvar = injection_mva.imag + buses.load_q_mvar - sum_by_bus(scheduled_mvar)
+    rest_mvar = injection_mva.imag + buses.load_q_mvar - sum_by_bus(generators.q_mvar)
     rest_mvar *= has_regulator | ~(has_load | is_load_refuted)
     weight = (np.abs(p_mw) + 1e-6) * (is_regulating | ~has_regulator[bus])
-    q_mvar = scheduled_mvar * is_running + distribute(rest_mvar, weight)
+    q_mvar = generators.q_mvar * is_running + distribute(rest_mvar, weight)
 
     low_mw, high_mw = np.minimum(low_mw, p_mw), np.maximum(high_mw, p_mw)
     load_mw = LOAD_UNCERTAINTY * np.abs(buses.load_p_mw)
@@ -99,8 +88,6 @@ def divide_injections(
         ),
         (sum_by_bus(p_mw) + 1j * sum_by_bus(q_mvar)) * has_generator - injection_mva,
         np.stack([lowest_mw - margin_mw, highest_mw + margin_mw]),
-        np.where(is_stopped[bus], scheduled_mw, -p_mw) * may_be_stopped[bus] * is_running,
-        is_stopped[bus] & is_running,
     )
 
 

@@ -48,6 +48,8 @@ class Step(msgspec.Struct):
     """Energized in this step. This and the next list are empty in a result of a release before 0.4."""
     shed_bus_ids: list[int] = []
     """Still energized, with load that is shed for the first time in this step."""
+    closed_branch_ids: list[int] = []
+    """Empty in a result of a release before 0.5."""
 
 
 class LimitViolation(msgspec.Struct):
@@ -73,6 +75,32 @@ class FlowChange(msgspec.Struct):
     """None without a rating. The reactive powers are None in DC mode, and all four in a result of release 0.2."""
 
 
+class FlowBound(msgspec.Struct):
+    """A coupler on a ring, whose share of a changed flow the version does not determine."""
+
+    branch_id: int
+    min_p_from_mw: float
+    max_p_from_mw: float
+    max_loading_percent: float | None
+    """None without a rating."""
+
+
+class NearPickup(msgspec.Struct):
+    """A branch that does not trip, but whose relay picks up if the change of its flow is 30% larger."""
+
+    branch_id: int
+    pickup_percent: float
+    """Its highest flow in any step, in percent of the pickup."""
+
+
+class LostGenerator(msgspec.Struct):
+    generator_id: int
+    cause: Literal["tripped", "de_energized", "separated"]
+    """A separated unit runs on, in an island that takes less than its earlier output."""
+    base_p_mw: float
+    p_mw: float
+
+
 class Island(msgspec.Struct):
     lowest_bus_id: int
     bus_count: int
@@ -82,7 +110,7 @@ class Island(msgspec.Struct):
 class AssumedBreaker(msgspec.Struct):
     id: str
     position: Literal["open", "closed"]
-    source: Literal["last_report", "model", "de_energized_bus"]
+    source: Literal["last_report", "model", "de_energized_bus", "energized_bus"]
     is_relevant: bool
 
 
@@ -92,12 +120,34 @@ class AssumedBranchEnd(msgspec.Struct):
     branch_id: int
     side: Literal["from", "to"]
     position: Literal["open", "closed"]
-    source: Literal["model", "de_energized_bus"]
+    source: Literal["model", "de_energized_bus", "energized_bus"]
+    is_relevant: bool
+
+
+class AssumedUnit(msgspec.Struct):
+    """A generator that fits the version both online and offline."""
+
+    generator_id: int
+    status: Literal["online", "offline"]
+    source: Literal["last_report", "model", "no_output", "export", "only_source"]
+    is_relevant: bool
+
+
+class AssumedBus(msgspec.Struct):
+    """A bus whose energization the version does not show, or that the assumed positions cannot supply."""
+
+    bus_id: int
+    is_energized: bool
+    reason: str
+    """That of the version's energization."""
     is_relevant: bool
 
 
 class AssumedOutput(msgspec.Struct):
-    """A lost generator that shares its bus with a load or another unit. A version knows only their sum."""
+    """A lost or separated generator that shares its bus with a load or another unit. A version knows only their sum.
+
+    The range holds if it is online.
+    """
 
     generator_id: int
     p_mw: float
@@ -126,6 +176,8 @@ class Variant(msgspec.Struct):
     """None if this variant's base case has no solution."""
     trip_count: int
     """The number of branches that protection opened."""
+    violations: list[LimitViolation] = []
+    """Its new or worse violations that the main result lacks, at most 100."""
 
 
 class OutcomeRange(msgspec.Struct):
@@ -149,6 +201,9 @@ class WhatIfResult(msgspec.Struct, kw_only=True):
     lost_bus_count: int | None = None
     restored_mw: float | None = None
     """The assumed load of the buses that the actions energize and that stay supplied."""
+    lost_generation_mw: float | None = None
+    """The output that `lost_generators` lose. None in a result of a release before 0.5."""
+    lost_generators: list[LostGenerator] = []
     island_count: int | None = None
     islands: list[Island] = []
     violations: list[LimitViolation] = []
@@ -158,15 +213,21 @@ class WhatIfResult(msgspec.Struct, kw_only=True):
     flow_changes: list[FlowChange] = []
     """The largest changes, at most 1,000."""
     flow_change_count: int | None = None
+    flow_bounds: list[FlowBound] = []
+    """Changed flows that have no single value, and so are not in `flow_changes`."""
+    near_pickups: list[NearPickup] = []
     base_mismatch_mw: float | None = None
     """The largest difference between the base power flow and a flow that the version published."""
     assumptions: list[str] = []
     assumed_breakers: list[AssumedBreaker] = []
     assumed_branch_ends: list[AssumedBranchEnd] = []
+    assumed_buses: list[AssumedBus] = []
+    assumed_units: list[AssumedUnit] = []
     assumed_injections: list[AssumedInjection] = []
     assumed_outputs: list[AssumedOutput] = []
     assumed_settings: list[AssumedSetting] = []
     outcome_range: OutcomeRange | None = None
+    """None with `cannot_answer`, and in a result of a release before 0.5 whose variants agreed."""
     warnings: list[str] = []
 
 

@@ -1,0 +1,95 @@
+"""The limit violations of a version, and those that a cascade adds."""
+
+from typing import Any
+
+import numpy as np
+
+from gridtwin.arrays import ComplexArray, FloatArray, RecordArray
+from gridtwin.contingency.cascade import (
+    BaseCase,
+    Outcome,
+    get_rating_voltages,
+)
+from gridtwin.contingency.equilibrium import (
+    Solution,
+    get_branch_ends,
+)
+from gridtwin.model.grid import Grid, compute_rated_flows
+from gridtwin.model.loadings import compute_loading_bounds
+from gridtwin.model.state import Label, State
+from gridtwin.model.system import System
+from gridtwin.protocol import what_if as wire
+
+WORSENING_FRACTION = 0.005
+LABEL_NAMES: dict[int, Any] = {label.value: label.name.lower() for label in Label}
+
+
+def _list_violations(
+    grid: Grid, loading_percent: FloatArray, voltage_pu: FloatArray, published: tuple[RecordArray, RecordArray] | None
+) -> list[wire.LimitViolation]:
+    """List the violations, worst first in each kind, with the labels of the `published` loadings and voltages."""
+    buses = grid.buses
+    kinds: list[Any] = [
+        ("overload", grid.branches.id, loading_percent, loading_percent - 100),
+        ("under_voltage", buses.id, voltage_pu, (buses.min_voltage_pu - voltage_pu) * (voltage_pu > 0)),
+        ("over_voltage", buses.id, voltage_pu, voltage_pu - buses.max_voltage_pu),
+    ]
+    violations = []
+    for kind, ids, value, excess in kinds:
+        rows = np.flatnonzero(excess > 0)
+        rows = rows[np.argsort(-excess[rows], kind="stable")]
+        labels: list[Any] = ["simulated"] * len(rows)
+        if published is not None:
+            labels = [LABEL_NAMES[label] for label in published[kind != "overload"]["label"][rows].tolist()]
+        items = zip(ids[rows].tolist(), value[rows].round(4).tolist(), labels, strict=True)
+        violations += [wire.LimitViolation(kind, *item) for item in items]
+    return violations
+
+
+def _is_worse(violation: wire.LimitViolation, earlier_value: float | None) -> bool:
+    if earlier_value is None:
+        return True
+    change = violation.value / earlier_value - 1
+    return (-change if violation.kind == "under_voltage" else change) > WORSENING_FRACTION
+
+
+def compute_loadings(base: BaseCase, solution: Solution, flow_mva: ComplexArray) -> FloatArray:
+    branches, end_voltage_pu = base.case.grid.branches, get_rating_voltages(base, solution)[get_branch_ends(base.case)]
+    return np.asarray(100 * compute_rated_flows(branches, np.abs(flow_mva), end_voltage_pu) / branches.rating_mva)
+
+
+def list_new_violations(
+    base: BaseCase, outcome: Outcome, earlier_values: dict[tuple[str, int], float] | None = None
+) -> list[wire.LimitViolation]:
+    """List those that are not in `earlier_values`, by default the base case's, or that became worse."""
+
+    def list_simulated(solution: Solution, flow_mva: ComplexArray) -> list[wire.LimitViolation]:
+        voltage_pu = solution.magnitude_pu * (1 if base.case.network.mode == "ac" else np.nan)
+        return _list_violations(base.case.grid, compute_loadings(base, solution, flow_mva), voltage_pu, None)
+
+    if earlier_values is None:
+        earlier = list_simulated(base.solution, base.flow_mva)
+        earlier_values = {(item.kind, item.element_id): item.value for item in earlier}
+    final = list_simulated(outcome.solution, base.compute_final_flows(outcome))
+    return [item for item in final if _is_worse(item, earlier_values.get((item.kind, item.element_id)))]
+
+
+def list_existing_violations(
+    system: System, state: State, base: BaseCase
+) -> tuple[list[wire.LimitViolation], dict[tuple[str, int], float]]:
+    """Return the violations before the actions, and the value to compare with for each kind and element ID."""
+    base_percent = compute_loadings(base, base.solution, base.flow_mva)
+    grid, voltages = base.case.grid, state.buses[:, 0]
+    loadings, is_bound = compute_loading_bounds(system, state, range(system.partition.area_count))
+    published = _list_violations(grid, loadings["value"], voltages["value"], (loadings, voltages))
+    bounded_ids = set(grid.branches.id[is_bound].tolist())
+    for item in published:
+        item.is_lower_bound = item.kind == "overload" and item.element_id in bounded_ids
+    is_loading_unknown = is_bound | (loadings["label"] == Label.UNKNOWN)
+    is_voltage_unknown = (voltages["label"] == Label.UNKNOWN) & (base.case.network.mode == "ac")
+    loading_percent = np.where(is_loading_unknown, np.fmax(base_percent, loadings["value"]), np.nan)
+    voltage_pu = np.where(is_voltage_unknown, base.solution.magnitude_pu, np.nan)
+    simulated = _list_violations(grid, loading_percent, voltage_pu, None)
+    keys = {(item.kind, item.element_id) for item in published}
+    existing = published + [item for item in simulated if (item.kind, item.element_id) not in keys]
+    return existing, {(item.kind, item.element_id): item.value for item in published + simulated}
