@@ -90,7 +90,9 @@ def list_errors(system, state, unit_id, expected):
 
     def run_job(*actions):
         result = run_actions(system, state, actions)
-        return result, any(item.generator_id == unit_id and item.is_relevant for item in result.assumed_units)
+        is_listed = any(item.generator_id == unit_id and item.is_relevant for item in result.assumed_units)
+        # A published status leaves no doubt to list.
+        return result, is_listed and len(state.settings) == 0
 
     losses = {"island": [("lose_branch", 0), ("lose_branch", 1)], "substation": [("lose_substation", "B2")]}
     for name, actions in losses.items():
