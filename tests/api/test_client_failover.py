@@ -4,14 +4,12 @@ import asyncio
 from types import SimpleNamespace
 
 import msgspec
-import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from gridtwin.cli.history import _format_events
 from gridtwin.client.operator import OperatorClient
 from gridtwin.client.operator_subscription import Subscription
-from gridtwin.errors import InvalidInputError, NotFoundError
 from gridtwin.protocol.history import BreakerEventGroup
 from gridtwin.runtime.config import Address
 from gridtwin.runtime.profile import ConnectionProfile
