@@ -196,6 +196,7 @@ def create_application(
             try:
                 limiter.take_token(request[CLIENT_KEY], limits.PROMPT_REFUSALS)
             except RateLimitedError:
+                listener.close_if_refused(request, response)
                 await asyncio.sleep(limits.REFUSAL_DELAY_S)
         return response
 

@@ -11,11 +11,13 @@ import termios
 from collections.abc import AsyncIterator, Callable
 from typing import cast
 
-from aiohttp import web
+from aiohttp import hdrs, web
 
 from gridtwin.errors import GridtwinError
 from gridtwin.runtime.config import Address
 from gridtwin.runtime.connection_limits import ConnectionLimiter
+from gridtwin.runtime.http_input import INPUT_CPU, ThrottledTransport
+from gridtwin.runtime.rate_limits import RateLimiter, TokenBucket
 
 LISTEN_BACKLOG = 1024
 ACCEPT_INTERVAL_S = 0.002
@@ -39,8 +41,12 @@ def _count_unsent_bytes(transport: asyncio.Transport) -> int:
 class _Connection(asyncio.Protocol):
     """Forwards to aiohttp's protocol, and reports the end of the connection, and ends one that does not read."""
 
-    def __init__(self, handler: asyncio.Protocol, on_closed: Callable[[asyncio.Protocol], None]) -> None:
+    def __init__(
+        self, handler: asyncio.Protocol, input_bucket: TokenBucket, on_closed: Callable[[asyncio.Protocol], None]
+    ) -> None:
         self.handler = handler
+        self.input: ThrottledTransport
+        self._input_bucket = input_bucket
         self.handshake: asyncio.Task[None]
         self._on_closed = on_closed
         self._transport: asyncio.Transport | None = None
@@ -55,7 +61,8 @@ class _Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self.handler.connection_made(transport)
+        self.input = ThrottledTransport(self._transport, self.handler.data_received, self._input_bucket)
+        self.handler.connection_made(cast(asyncio.Transport, self.input))
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._on_closed(self.handler)
@@ -64,7 +71,7 @@ class _Connection(asyncio.Protocol):
             self.handler.connection_lost(exc)
 
     def data_received(self, data: bytes) -> None:
-        self.handler.data_received(data)
+        self.input.add_data(data)
 
     def eof_received(self) -> bool | None:
         return self.handler.eof_received()
@@ -101,11 +108,28 @@ class HttpListener:
         self._anonymous = ConnectionLimiter(port_name, max_anonymous_count)
         self._assigned = ConnectionLimiter(port_name, max_assigned_count)
         self._connections: dict[asyncio.Protocol, _Connection] = {}
+        self._limiter = RateLimiter()
 
     def assign_connection(self, request: web.Request, name: str) -> None:
         if (connection := self._connections.get(request.protocol)) is not None:
             self._anonymous.remove_connection(connection)
             self._assigned.add_connection(connection, name, connection.abort)
+            connection.input.use_bucket(self._limiter.get_bucket(name, INPUT_CPU))
+
+    def close_if_refused(self, request: web.Request, response: web.StreamResponse) -> None:
+        """Make `response` the connection's last if it refuses the credential, or leaves a part of the body unparsed.
+
+        aiohttp then waits up to 10 s for the body's end, or until the client closes. Closing at once would send a
+        reset, which can destroy the response before the client has read it.
+        """
+        if response.status == web.HTTPUnauthorized.status_code or not request.content.is_eof():
+            response.force_close()
+            response.headers[hdrs.CONNECTION] = "close"
+            if (connection := self._connections.get(request.protocol)) is not None:
+                connection.input.discard_input()
+
+    async def _prepare_response(self, request: web.Request, response: web.StreamResponse) -> None:
+        self.close_if_refused(request, response)
 
     @contextlib.asynccontextmanager
     async def serve(
@@ -118,6 +142,7 @@ class HttpListener:
             raise GridtwinError(f"cannot listen for HTTP on address={address}: {error.strerror}") from error
         with listener:
             listener.setblocking(False)
+            runner.app.on_response_prepare.append(self._prepare_response)
             await runner.setup()
             task = asyncio.create_task(self._accept_connections(listener, runner, ssl_context))
             try:
@@ -142,7 +167,8 @@ class HttpListener:
                 except OSError:  # No descriptor is free, or the client has gone.
                     await asyncio.sleep(ACCEPT_RETRY_DELAY_S)
                     continue
-                connection = _Connection(runner.server(), self._remove_connection)
+                input_bucket = self._limiter.get_bucket(host, INPUT_CPU)
+                connection = _Connection(runner.server(), input_bucket, self._remove_connection)
                 connection.handshake = loop.create_task(self._open_connection(connection, accepted, ssl_context))
                 self._connections[connection.handler] = connection
                 self._anonymous.add_connection(connection, host, connection.abort)

@@ -43,7 +43,7 @@ class TokenBucket:
         self.take_token(count)
         self.return_tokens(count)
 
-    def return_tokens(self, count: int) -> None:
+    def return_tokens(self, count: float) -> None:
         self._tokens = min(self._limit.burst, self._tokens + count)
 
     def reserve_tokens(self, count: float) -> float:
