@@ -5,9 +5,10 @@ import contextlib
 import http.client
 
 import pytest
-from aiohttp import web
+from aiohttp import WSCloseCode, WSMsgType, web
 from aiohttp.web_protocol import RequestHandler
 
+from gridtwin.api import limits
 from gridtwin.cluster.initialization import initialize_cluster
 from gridtwin.cluster.layout import Layout
 from gridtwin.cluster.placement import allocate_ports
@@ -15,7 +16,7 @@ from gridtwin.runtime import http_input
 from gridtwin.runtime.config import Address
 from gridtwin.runtime.http_input import INPUT_CPU, MAX_DELAY_S, SLICE_BYTES, ThrottledTransport
 from gridtwin.runtime.http_listener import HttpListener
-from gridtwin.runtime.rate_limits import TokenBucket
+from gridtwin.runtime.rate_limits import RateLimit, TokenBucket
 from tests.api.harness import TIMEOUT_S, ApiCluster
 
 SMALL_CHUNKS = b"1\r\n \r\n" * 200_000
@@ -89,6 +90,16 @@ async def test_a_client_that_sends_a_large_body_first_reads_its_refusal(api_syst
 async def test_only_a_refused_credential_ends_a_connection_without_a_body(cluster):
     assert (await cluster.request("GET", "/v1/status", role=None)).headers["Connection"] == "close"
     assert "Connection" not in (await cluster.request("GET", "/v1/audit")).headers
+
+
+async def test_pings_are_answered_and_count_as_messages(cluster, monkeypatch):
+    monkeypatch.setattr(limits, "SOCKET_MESSAGES", RateLimit("socket_messages", 1e-6, 3))
+    socket = await cluster.open_socket(autoping=False)
+    for _ in range(3):
+        await socket.ping(b"data")
+        assert (await socket.receive(TIMEOUT_S))[:2] == (WSMsgType.PONG, b"data")
+    await socket.ping()
+    assert (await socket.receive(TIMEOUT_S)).data == WSCloseCode.TRY_AGAIN_LATER
 
 
 class VirtualLoop:

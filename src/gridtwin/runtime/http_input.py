@@ -16,6 +16,8 @@ SLICE_BYTES = 1024
 """The most that one connection parses in one iteration of the event loop."""
 RECEIVE_COST_S_PER_BYTE = 2e-9
 """For the copy and the decryption, which precede `add_data` and cannot be timed."""
+LINE_COST_S = 5e-6
+"""For what the handler spends on each header or chunk after it is parsed."""
 MAX_DELAY_S = 1.0
 """Bounds a client's debt, so that a flood of new connections does not block its address after it has ended."""
 
@@ -76,6 +78,7 @@ class ThrottledTransport:
             if data:
                 self._parse(data)
             cost_s = time.thread_time() - start_s + byte_count * RECEIVE_COST_S_PER_BYTE
+            cost_s += data.count(b"\n") * LINE_COST_S
             if (delay_s := self._bucket.reserve_tokens(cost_s)) > MAX_DELAY_S:
                 self._bucket.return_tokens(cost_s)
             self._due_time_s = time.monotonic() + min(delay_s, MAX_DELAY_S)

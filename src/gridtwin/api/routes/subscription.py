@@ -39,6 +39,8 @@ UPDATE_AGE_SECONDS = Histogram(
 
 routes = RouteTable("Subscriptions")
 _decoder: msgspec.json.Decoder[ClientMessage] = msgspec.json.Decoder(ClientMessage)
+_DATA_TYPES = (WSMsgType.TEXT, WSMsgType.BINARY)
+_CONTROL_TYPES = (WSMsgType.PING, WSMsgType.PONG)
 
 
 class _Connection:
@@ -54,8 +56,12 @@ class _Connection:
         change_bucket = TokenBucket(limits.SUBSCRIPTION_CHANGES)
         feed, wake_sender = self._services.feed, self._may_send.set
         try:
-            while (frame := await self._socket.receive()).type in (WSMsgType.TEXT, WSMsgType.BINARY):
+            while (frame := await self._socket.receive()).type in _DATA_TYPES + _CONTROL_TYPES:
                 message_bucket.take_token()
+                if frame.type == WSMsgType.PING:
+                    await self._socket.pong(frame.data)
+                if frame.type in _CONTROL_TYPES:
+                    continue
                 try:
                     message = _decoder.decode(frame.data)
                 except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
@@ -142,6 +148,7 @@ async def subscribe(call: Call) -> web.StreamResponse:
         timeout=CLOSE_TIMEOUT_S,
         heartbeat=HEARTBEAT_INTERVAL_S,
         protocols=[SOCKET_PROTOCOL],
+        autoping=False,  # aiohttp would answer any number of pings in one step.
         compress=False,
         max_msg_size=limits.MAX_SOCKET_MESSAGE_BYTES,
     )
