@@ -25,7 +25,9 @@ SMALL_CHUNKS = b"1\r\n \r\n" * 200_000
 @pytest.fixture
 def parsed_sizes(monkeypatch):
     sizes, parse = [], RequestHandler.data_received
-    monkeypatch.setattr(RequestHandler, "data_received", lambda self, data: sizes.append(len(data)) or parse(self, data))
+    monkeypatch.setattr(
+        RequestHandler, "data_received", lambda self, data: sizes.append(len(data)) or parse(self, data)
+    )
     return sizes
 
 
