@@ -76,6 +76,8 @@ class UpdateHeader(msgspec.Struct):
     silent_gateway_count: int = 0
     history_id: str | None = None
     """Version numbers are comparable only within one history."""
+    frameless_areas: list[int] = []
+    """Only in /v1/encoded-state: the areas that had no frame, and so were stale even while the version was current."""
 
 
 def is_telemetry_lost(silent_area_count: int, area_count: int) -> bool:
