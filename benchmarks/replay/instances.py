@@ -95,6 +95,8 @@ async def replay_instance(instance, options, inspect=None):
             if sample is None or sample.as_of_us < instance.fault_times_us[-1] + SAMPLE_DELAY_US:
                 sample = version
     errors = monitor.finish(findings)
+    if count := pipeline.workers.unfounded_count:
+        state_findings.add_violation("P5", f"the final check has withheld {count} unfounded labels", count)
     random = create_generator(instance.seed, "past states")
     for delays_s in PAST_STATE_DELAYS_S:
         time_us = instance.fault_times_us[0] + round(1e6 * random.uniform(*delays_s))
@@ -201,6 +203,7 @@ def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__, epilog=epilog, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--count", type=int, default=4 * len(FAULTS))
     parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--seeds", type=split_counts, help="separated by commas; they replace the range")
     parser.add_argument("--jobs", type=int, default=3)
     for name in ("faults", "networks", "timings"):
         parser.add_argument(f"--{name}", type=split_names, help="separated by commas")
@@ -229,7 +232,8 @@ def main():
         )
         print_result(result)
         return bool(result.list_failures())
-    seeds, run = range(arguments.first_seed, arguments.first_seed + arguments.count), partial(run_seed, space, options)
+    seeds = arguments.seeds or range(arguments.first_seed, arguments.first_seed + arguments.count)
+    run = partial(run_seed, space, options)
     results = [run(seeds[0])]  # Loads the kernels once, before the processes fork.
     with ProcessPoolExecutor(arguments.jobs) as pool:
         results += pool.map(run, seeds[1:])

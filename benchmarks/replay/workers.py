@@ -29,6 +29,10 @@ class WorkerGroup:
     def round_count(self):
         return self._active[0].round_count
 
+    @property
+    def unfounded_count(self):
+        return sum(self.get_area(area).unfounded_count for area in range(len(self.area_worker)))
+
     async def run_attempt(self, as_of_us, frames):
         exchanges = create_memory_exchanges(len(self._active))
         calls = [

@@ -105,3 +105,28 @@ def test_only_a_line_that_was_closed_keeps_its_flow_in_an_outage(position, is_re
         timeline.scan_sensors()
     flow = timeline.advance(2).branches[timeline.find_branch(7), 0]
     assert (flow["label"] == Label.INFERRED) == (position == "closed")
+
+
+@pytest.mark.parametrize("silence_s", [0.2, 1.5])
+def test_a_failover_does_not_extend_the_time_for_which_a_silent_gateway_counts(silence_s):
+    timeline = Timeline(create_ring_system(3))
+    timeline.advance(5)
+    timeline.silent_gateways = {"g10"}
+    timeline.advance(silence_s)
+    timeline.move_areas()
+    timeline.advance(3 - silence_s)
+    for sample in timeline.samples[-18:]:
+        assert sample.state.buses["label"][timeline.find_bus(10), 0] == Label.UNKNOWN
+        assert sample.state.breakers["label"][timeline.find_breaker(SPUR_ID, 1)] != Label.OBSERVED
+
+
+def test_a_failover_withholds_nothing_of_a_gateway_that_flushes_slowly():
+    timeline = Timeline(create_ring_system(3))
+    for period in range(6):
+        timeline.silent_gateways = set()
+        timeline.advance(0.1)
+        timeline.silent_gateways = {"g10"}
+        if period == 4:
+            timeline.move_areas()
+        timeline.advance(1.7)
+    assert all(item.state.buses["label"][timeline.find_bus(10), 0] == Label.OBSERVED for item in timeline.samples)

@@ -1,5 +1,7 @@
 """Statuses and gateways that are wrong although no residual shows it, and branches whose position nothing confirms."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -155,16 +157,17 @@ def test_a_refuted_opening_is_not_believed_when_the_readings_that_refuted_it_exp
 
 @pytest.mark.parametrize("age_us", [3_000_000, 6_000_000])
 def test_a_scanned_reading_loses_weight_once_its_gateway_has_expired(system, age_us):
+    system = replace(system, sensors=replace(system.sensors, scan_period_s=np.full(len(system.sensors), 10.0)))
     case = create_case(system)
-    bus, _, _ = find_leaf(case, [SensorKind.P_FLOW_MW])
+    _, branch, _ = find_leaf(case, [SensorKind.P_FLOW_MW])
     frames = case.get_frames()
     for frame in frames:
         frame.quantities["flags"] |= np.uint8(QuantityFlag.SCANNED)
         frame.quantities["newest_age_us"] = frame.quantities["oldest_age_us"] = age_us
-    before = estimate_frames(system, frames, case.as_of_us).buses["sigma"][bus, 2]
+    before = estimate_frames(system, frames, case.as_of_us).branches["sigma"][branch, 0]
     for frame in frames:
         frame.gateway_age_us[:] = age_us
-    after = estimate_frames(system, frames, case.as_of_us).buses["sigma"][bus, 2]
+    after = estimate_frames(system, frames, case.as_of_us).branches["sigma"][branch, 0]
     assert (after > 5 * before) == (age_us > MAX_READING_AGE_US)
 
 

@@ -4,7 +4,9 @@ Each version stores one for each area, so that moving the area makes no value mo
 name their elements by permanent keys, so that they apply to another model and to an excerpt of the grid.
 """
 
+import itertools
 import struct
+from enum import IntEnum
 from typing import NamedTuple
 
 import numpy as np
@@ -35,8 +37,12 @@ from gridtwin.model.tables import find_rows
 FORMAT_VERSION = 1
 _HEADER = struct.Struct("<Bq?f5I")
 """The format version, the as-of time, whether any breaker has reported, the rate of the angles in an island with a
-slack bus (NaN if unknown), and the row count of each table. The rest of a checkpoint is the keys of the buses at
-which a hidden opening is suspected."""
+slack bus (NaN if unknown), and the row count of each table. The tables are followed by the keys of the buses at
+which a hidden opening is suspected, and then by any sections."""
+_SECTION_HEADER = struct.Struct("<qII")
+"""_SECTION_MARKER, the Section, and the size of the payload, which is padded to a multiple of 8 bytes. During an
+upgrade, a history node of 0.4.0 reads a section as further keys, which at worst adds an explanation to a search."""
+_SECTION_MARKER = np.iinfo(np.int64).min
 _END_FIELDS = [
     *((name, "<i8") for name in ("opened_at_us", "refuted_at_us", "confirmed_at_us")),
     ("switched_flow", "<f4"),
@@ -76,6 +82,44 @@ _CHANGE_FIELDS = [
 ]
 _CHANGE_DTYPE = np.dtype([("key", "<i8"), *_CHANGE_FIELDS])
 _DTYPES = _BREAKER_DTYPE, _BUS_DTYPE, _QUANTITY_DTYPE, _SETTING_DTYPE, _CHANGE_DTYPE
+
+
+class Section(IntEnum):
+    """An optional part of a checkpoint. The numbers are stored: append only."""
+
+    UNCONFIRMED_VALUES = 1
+    """`confirmation.DOUBT_DTYPE`."""
+    FLUSH_INTERVALS = 2
+    """`states.FLUSH_INTERVAL_DTYPE`."""
+
+
+def encode_section(section: Section, payload: bytes) -> bytes:
+    """Return the bytes to append to a checkpoint. An empty `payload` needs none."""
+    header = _SECTION_HEADER.pack(_SECTION_MARKER, section, len(payload))
+    return b"".join([header, payload, bytes(-len(payload) % 8)]) if payload else b""
+
+
+def read_section(checkpoint: bytes, section: Section) -> bytes:
+    """Return the payload of `section`. It is empty if `checkpoint` is, or lacks the section."""
+    offset = _find_offsets(checkpoint)[-1] if checkpoint else 0
+    while offset < len(checkpoint):
+        _, number, size = _SECTION_HEADER.unpack_from(checkpoint, offset)
+        offset += _SECTION_HEADER.size
+        if number == section:
+            return checkpoint[offset : offset + size]
+        offset += size + -size % 8
+    return b""
+
+
+def _find_offsets(checkpoint: bytes) -> list[int]:
+    """Return the offsets of the tables, of the suspected buses and of the sections."""
+    if checkpoint[0] != FORMAT_VERSION:
+        raise InvalidInputError(f"a checkpoint has format_version={checkpoint[0]}; expected {FORMAT_VERSION}")
+    counts = _HEADER.unpack_from(checkpoint)[-len(_DTYPES) :]
+    sizes = (count * dtype.itemsize for count, dtype in zip(counts, _DTYPES, strict=True))
+    offsets = list(itertools.accumulate(sizes, initial=_HEADER.size))
+    words = np.append(np.frombuffer(checkpoint, "<i8", offset=offsets[-1]), _SECTION_MARKER)
+    return [*offsets, offsets[-1] + words.itemsize * int((words == _SECTION_MARKER).argmax())]
 
 
 class CheckpointKeys(NamedTuple):
@@ -228,15 +272,13 @@ class CheckpointCodec:
 
     def load_checkpoint(self, history: AreaHistory, checkpoint: bytes, keys: CheckpointKeys | None = None) -> int:
         """Return the checkpoint's as-of time. `keys` replace those of the area's own system."""
-        if checkpoint[0] != FORMAT_VERSION:
-            raise InvalidInputError(f"a checkpoint has format_version={checkpoint[0]}; expected {FORMAT_VERSION}")
-        _, as_of_us, has_report, rate, *counts = _HEADER.unpack_from(checkpoint)
-        offsets = np.cumsum(
-            [_HEADER.size, *(count * dtype.itemsize for count, dtype in zip(counts, _DTYPES, strict=True))]
+        breakers, buses, quantities, positions, changes, suspected_keys = (
+            np.frombuffer(checkpoint[start:stop], dtype)
+            for (start, stop), dtype in zip(
+                itertools.pairwise(_find_offsets(checkpoint)), (*_DTYPES, np.dtype("<i8")), strict=True
+            )
         )
-        breakers, buses, quantities, positions, changes = (
-            np.frombuffer(checkpoint, *table) for table in zip(_DTYPES, counts, offsets[:-1].tolist(), strict=True)
-        )
+        _, as_of_us, has_report, rate, *_ = _HEADER.unpack_from(checkpoint)
         tables, keys, (operations, settings, failures, openings) = self._tables, keys or self._keys, history
 
         operations.breakers["position"] = np.where(self._is_closed, CLOSED, OPEN) * has_report
@@ -251,7 +293,6 @@ class CheckpointCodec:
         tables.ends["assumed_report"][self._breaker_ends[rows] ^ 1] = records["assumed_far_report"]
         # An unchanged report must not look like an operation.
         tables.ends["report"][self._breaker_ends] = operations.breakers["position"]
-        suspected_keys = np.frombuffer(checkpoint, "<i8", offset=offsets[-1])
         openings.add_suspected_buses(np.flatnonzero(np.isin(keys.buses, suspected_keys)))
         rows, records = _find_records(buses, keys.buses)
         _copy_fields(operations.buses, rows, records)

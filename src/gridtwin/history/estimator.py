@@ -12,6 +12,9 @@ from gridtwin.arrays import BoolArray
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.estimation.parameters import EARLIER_FRAME_AGE_US
+from gridtwin.estimation.publication.cells import CellIndex, create_cell_index
+from gridtwin.estimation.publication.confirmation import cover_own_readings
+from gridtwin.estimation.publication.label_rules import enforce_label_rules
 from gridtwin.history.excerpts import Excerpt
 from gridtwin.history.hindsight import UNKNOWN_CELL, Surroundings, widen_unconfirmed_values, withhold_rows
 from gridtwin.history.innovations import Innovations, dilate_maxima
@@ -67,6 +70,15 @@ class EstimatorCache:
 
     def __init__(self) -> None:
         self._estimator: Estimator | None = None
+        self._cells: dict[str, CellIndex] = {}
+
+    def get_cell_index(self, system: System) -> CellIndex:
+        if system.content_hash not in self._cells:
+            max_age_us = int(compute_max_reading_age_us(system.sensors).max(initial=MAX_READING_AGE_US))
+            self._cells = {
+                system.content_hash: create_cell_index(system, range(system.partition.area_count), max_age_us)
+            }
+        return self._cells[system.content_hash]
 
     def get_estimator(self, system: System) -> Estimator:
         """The result has no estimate or verdict, so no earlier query can affect the next."""
@@ -227,6 +239,9 @@ class PastEstimate:
             surroundings, is_exempt[:] = self._create_surroundings(states), False
         widen_unconfirmed_values(self._system, state, surroundings, is_exempt, is_obsolete, is_consistent)
         self._withhold_contradicted_values(state, is_examined, is_revised)
+        cells, quantities = self._cache.get_cell_index(self._system), self._innovations.quantities
+        enforce_label_rules(cells, state, quantities, self._innovations.reports)
+        cover_own_readings(cells, quantities, state.buses, state.branches)
         return state
 
     def _dilate_buses(self, is_selected: BoolArray) -> BoolArray:

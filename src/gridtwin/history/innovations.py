@@ -60,8 +60,8 @@ class Innovations:
         self._breaker_bus = self._end_buses[system.breakers.branch_index, system.breakers.side]
         ordered = [frames[area] for area in range(system.partition.area_count)]
         self._frames = frames
-        self._quantities = quantities = concatenate_records([frame.quantities for frame in ordered])
-        self._reports = new = concatenate_records([frame.breakers for frame in ordered])
+        self.quantities = quantities = concatenate_records([frame.quantities for frame in ordered])
+        self.reports = new = concatenate_records([frame.breakers for frame in ordered])
         self._is_behind = self._find_lagging_buses(np.concatenate([frame.gateway_age_us for frame in ordered]))
         # The version withheld these buses although it had the same readings.
         is_silent = self._is_behind & (base.energized["reason"] == Reason.NO_EVIDENCE)
@@ -120,7 +120,7 @@ class Innovations:
 
     def advance_base(self, elapsed_us: int) -> State:
         """Return a copy of `base` with the breakers' newest reports, and without the values whose evidence is void."""
-        state, reports = concatenate_states([self._base]), self._reports
+        state, reports = concatenate_states([self._base]), self.reports
         breakers, is_void = state.breakers, self._is_operated | self._is_report_lost
         withhold_rows(breakers, is_void, Reason.NO_EVIDENCE)
         breakers["flags"][is_void], breakers["evidence_age_us"][is_void] = 0, NO_AGE_US
@@ -157,7 +157,7 @@ class Innovations:
         if adjacent := [*versions.earlier[:1], *versions.later[:1]]:
             is_found &= np.any([find_unheard_buses(version) for version in adjacent], axis=0)
         for version in versions.later:
-            is_brief &= self._reports["sensor_position"] != version.breakers["last_report_position"]
+            is_brief &= self.reports["sensor_position"] != version.breakers["last_report_position"]
         return is_found | self._mark_buses(self._breaker_bus[is_brief])
 
     def find_changed_buses(self, later_versions: Sequence[State]) -> BoolArray:
@@ -195,13 +195,13 @@ class Innovations:
         return self._mark_buses(self._readings.bus[is_contradicting & self._find_adopted_readings(estimate)])
 
     def find_contradicted_buses(self, state: State, later_versions: Sequence[State]) -> BoolArray:
-        is_disputed = comparison.has_flag(self._quantities[self._lost.quantity], QuantityFlag.DISPUTED)
+        is_disputed = comparison.has_flag(self.quantities[self._lost.quantity], QuantityFlag.DISPUTED)
         is_contradicting = self._find_contradicting_readings(state, later_versions)
         return self._mark_buses(np.r_[self._readings.bus[is_contradicting], self._lost.bus[is_disputed]])
 
     def find_unconfirmed_buses(self, state: State) -> BoolArray:
         """Return the buses with a reading that `state` does not fit, or that is too old to confirm a recent value."""
-        quantities = self._quantities
+        quantities = self.quantities
         unfitted = comparison.list_unfitted_readings(self._system, quantities, state)
         is_old = np.isfinite(quantities["value"]) & (quantities["oldest_age_us"] > MAX_READING_AGE_US)
         old_buses = comparison.find_quantity_buses(self._system, np.flatnonzero(is_old).astype(np.int32))

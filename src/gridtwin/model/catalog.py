@@ -20,6 +20,10 @@ def get_branch_keys(system: System) -> IndexArray:
     return np.arange(len(system.grid.branches), dtype=np.int32) if system.keys is None else system.keys.branch_key
 
 
+def get_gateway_keys(system: System) -> IndexArray:
+    return np.arange(len(system.sensors.gateway_id), dtype=np.int32) if system.keys is None else system.keys.gateway_key
+
+
 def get_sensor_keys(system: System, sensor_index: NDArray[Any]) -> NDArray[Any]:
     return sensor_index if system.keys is None else system.keys.sensor_key[sensor_index]
 
@@ -95,7 +99,7 @@ class PointCatalog:
         self.gateways = (
             keys.gateways if keys else GatewayKeys(system.sensors.gateway_id, get_gateway_areas(system), counts)
         )
-        self.gateway_key: IndexArray = np.array(keys.gateway_key if keys else range(len(counts)), np.int32)
+        self.gateway_key: IndexArray = np.array(get_gateway_keys(system), np.int32)
         """For each gateway of the model."""
         self.gateway_index: IndexArray = np.full(len(self.gateways), -1, np.int32)
         """For each gateway key, its row in the model or -1."""

@@ -84,6 +84,10 @@ class GatewayMonitor:
         self.interval_us: Int64Array = np.zeros(len(declared_interval_s), np.int64)
         self.status: ByteArray = np.full(len(declared_interval_s), GatewayStatus.EXPIRED, np.uint8)
 
+    def adopt_intervals(self, interval_us: Int64Array) -> None:
+        """Continue from the intervals that another monitor has measured, instead of MAX_UNDECLARED_INTERVAL_US."""
+        self._cadences["previous_max_advance_us"] = self.interval_us[:] = interval_us
+
     def update_status(self, time_us: int, age_us: RecordArray) -> None:
         """`age_us` is, for each gateway, `time_us` minus the event time up to which it has reported."""
         _update_cadences(self._cadences, np.array(age_us, np.int32), time_us, self.interval_us, self.status)

@@ -369,8 +369,9 @@ def label_breakers(tables: Tables, tie_table: RecordArray, evidence: RecordArray
         target.evidence, target.evidence_age_us = report.evidence, NO_AGE_US
         closed_here = TO_CLOSED if index % 2 else FROM_CLOSED
         may_be_closed, may_be_open = published & closed_here != 0, published & ~closed_here != 0
-        reported = CLOSED if end.is_doubted or end.may_be_cut else end.report
-        reported = OPEN if end.is_refuted and report.evidence == _FRESH else reported
+        reported = end.report
+        if report.evidence == _FRESH:  # A doubt outlasts the report that it concerns.
+            reported = OPEN if end.is_refuted else CLOSED if end.is_doubted or end.may_be_cut else reported
         is_inferred = (CLOSED if may_be_closed else OPEN) != reported
         if (
             may_be_closed == may_be_open

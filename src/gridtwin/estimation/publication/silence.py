@@ -4,15 +4,13 @@ The labels permit readings of up to 5 s, but a version is displayed some time af
 published for the full 5 s would be shown wrong for longer than that. See journal/breaker-tests.md.
 """
 
-import math
-
 import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, RecordArray
 from gridtwin.estimation.compilation import compile_allocating, compile_helper, compile_inline, widen_integer
 from gridtwin.estimation.measurements.readings import is_outdated
 from gridtwin.estimation.network.layout import DISCOUNTED, Tables
-from gridtwin.model.frame import NO_AGE_US
+from gridtwin.estimation.publication.label_rules import withhold_position, withhold_value
 from gridtwin.model.gateways import GatewayStatus
 from gridtwin.model.state import Label, Reason
 
@@ -36,12 +34,6 @@ def _find_superseded_gateways(tables: Tables, gateway_age_us: RecordArray, is_su
 
 
 @compile_inline
-def _withhold_value(target: RecordArray) -> None:
-    target["value"] = target["sigma"] = math.nan
-    target["label"], target["reason"], target["flags"] = _UNKNOWN, _NO_EVIDENCE, 0
-
-
-@compile_inline
 def _rests_on_others(tables: Tables, value: RecordArray, row_index: int) -> bool:
     """Return whether a value is inferred, or observed by a reading that a change has made too uncertain to hold it."""
     past = tables.history[row_index]
@@ -54,13 +46,13 @@ def _withhold_inferred_powers(tables: Tables, index: int, buses: RecordArray, br
     for column in range(2, 4):
         row_index = 2 * (tables.injection_start + index) + column - 2
         if _rests_on_others(tables, buses[index, column], row_index) and bus.zero_injection_weight == 0:
-            _withhold_value(buses[index, column])
+            withhold_value(buses[index, column], _NO_EVIDENCE)
     for position in range(bus.incident_start, bus.incident_stop):
         branch = tables.incident_ends[position] // 2
         for column in range(4 if branch < len(branches) else 0):
             if _rests_on_others(tables, branches[branch, column], 2 * (tables.flow_start + 2 * branch) + column):
-                _withhold_value(branches[branch, column])
-                _withhold_value(branches[branch, 4])
+                withhold_value(branches[branch, column], _NO_EVIDENCE)
+                withhold_value(branches[branch, 4], _NO_EVIDENCE)
 
 
 @compile_allocating
@@ -91,7 +83,7 @@ def withhold_unconfirmed_values(
         if is_synchronous and buses[index, 0].value != 0:
             continue
         for column in range(2):
-            _withhold_value(buses[index, column])
+            withhold_value(buses[index, column], _NO_EVIDENCE)
         _withhold_inferred_powers(tables, index, buses, branches)
         # A neighbour's injection can be the sum of this gateway's old flow and of newer ones.
         for position in range(bus.incident_start, bus.incident_stop if is_superseded[bus.gateway] else 0):
@@ -106,5 +98,4 @@ def withhold_unconfirmed_values(
         # A position that other gateways' newer readings determine stays.
         is_old = breaker.evidence_age_us >= gateway_age_us[end.gateway]
         if is_old and breaker.label != _UNKNOWN and breaker.reason != _OVERRIDE:
-            breaker.position, breaker.label, breaker.reason, breaker.flags = 0, _UNKNOWN, _NO_EVIDENCE, 0
-            breaker.evidence_age_us = NO_AGE_US
+            withhold_position(breaker, _NO_EVIDENCE)

@@ -15,8 +15,9 @@ from gridtwin.estimation.publication import agreement, discounts, labels, silenc
 from gridtwin.estimation.publication.loadings import CurrentLoadings
 from gridtwin.estimation.publication.rejections import SensorIndex, list_rejections
 from gridtwin.estimation.publication.settings import NO_PARAMETERS
+from gridtwin.model.catalog import get_gateway_keys
 from gridtwin.model.frame import Frame
-from gridtwin.model.gateways import GatewayMonitor, GatewayStatus
+from gridtwin.model.gateways import DELIVERY_ALLOWANCE_US, GatewayMonitor, GatewayStatus
 from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.state import (
     ANALOG_DTYPE,
@@ -33,9 +34,12 @@ from gridtwin.model.state import (
     create_unknown_state,
 )
 from gridtwin.model.system import System
-from gridtwin.model.tables import compute_group_starts
+from gridtwin.model.tables import compute_group_starts, find_rows
 
 _CURRENT = int(GatewayStatus.CURRENT)
+FLUSH_INTERVAL_DTYPE = np.dtype([("gateway_key", "<i4"), ("interval_us", "<i4")])
+"""A checkpoint's record of a measured interval. A gateway without one counts as prompt until its next flush, which can
+only withhold values."""
 
 
 class StateBuilder:
@@ -55,6 +59,7 @@ class StateBuilder:
         self._sensor_index = _create_sensor_index(system, builder, area, len(quantity_map))
         gateways = slice(*system.partition.gateway_start[area : area + 2])
         self._flush_interval_s = system.sensors.gateway_flush_interval_s[gateways]
+        self._gateway_keys = get_gateway_keys(system)[gateways]
         self._parameters: tuple[tuple[bytes, ...], RecordArray] = (), NO_PARAMETERS
         """The latest result of `list_parameters` with its inputs, which change only with a conclusion."""
         self.clear_history()
@@ -70,6 +75,20 @@ class StateBuilder:
         lag.adopt_sigmas(tables, state, self._base_mva)
         self._history_s, self._published_at_us = VOLATILITY_TIME_S, 0
         self._rejections = np.array(state.rejections, REJECTION_DTYPE)
+
+    def encode_flush_intervals(self) -> bytes:
+        if self._gateways.interval_us.max(initial=0) <= DELIVERY_ALLOWANCE_US:
+            return b""
+        rows = np.flatnonzero((self._gateways.interval_us > DELIVERY_ALLOWANCE_US) & ~(self._flush_interval_s > 0))
+        records = np.empty(len(rows), FLUSH_INTERVAL_DTYPE)
+        records["gateway_key"], records["interval_us"] = self._gateway_keys[rows], self._gateways.interval_us[rows]
+        return records.tobytes()
+
+    def adopt_flush_intervals(self, encoded_intervals: bytes) -> None:
+        records, interval_us = np.frombuffer(encoded_intervals, FLUSH_INTERVAL_DTYPE), self._gateways.interval_us * 0
+        rows, is_found = find_rows(self._gateway_keys, records["gateway_key"])
+        interval_us[rows[is_found]] = records["interval_us"][is_found]
+        self._gateways.adopt_intervals(interval_us)
 
     def find_rejected_rows(self) -> IndexArray:
         """Return the rows all of whose sensors are in the list of rejections."""

@@ -1,0 +1,239 @@
+"""Widens the sigmas of a finished state. It reads only the frame and the state, never a search's conclusion.
+
+It changes no value. Whichever explanation the estimator has chosen, each sigma then covers these alternatives:
+
+1. The quantity's own reading is right, unless its sensor is rejected.
+2. An injection whose reading is over 5 s old has stepped since.
+3. A change of the value is wrong, until readings from after its publication confirm it.
+4. A doubt that has widened the sigma still holds, until the readings of that time are replaced.
+
+The last two need a series of live versions. `history.hindsight` is their form for a past state.
+See journal/final-checks.md.
+"""
+
+import math
+
+import numpy as np
+
+from gridtwin.arrays import IndexArray, Int64Array, RecordArray
+from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline
+from gridtwin.estimation.publication.cells import (
+    ANGLE_COLUMN,
+    CELLS_PER_ELEMENT,
+    LOADING_COLUMN,
+    NO_ROW,
+    VOLTAGE_COLUMN,
+    CellIndex,
+    get_cell,
+)
+from gridtwin.model.sensors import MAX_READING_AGE_US
+from gridtwin.model.state import Reason, State
+from gridtwin.model.tables import find_rows
+
+COVERING_SIGMAS = 5.0
+"""Derived: an alternative within this many sigmas leaves one for noise before the value is false."""
+POWER_READING_SIGMAS = 5.0
+"""Derived: noise moves less than one of a million readings further from its value."""
+VOLTAGE_READING_SIGMAS = 4.0
+"""Fitted: lower, because only this reading may show a wrong tap. With 3, sigmas grew on clean data."""
+CHANGE_SIGMAS = 4.0
+"""Derived: noise seldom moves an estimate further. In the smallest recent sigma, because a doubt hides no change."""
+NOISE_GROWTH_PER_S = 0.05
+"""Fitted: the relative rate at which that smallest sigma rises."""
+HOP_COUNT = 2
+"""Fitted: a value without a reading rests on the readings within this distance."""
+HELD_SIGMA_SHARE = 0.25
+"""Fitted: of the largest sigma that was published with the present readings."""
+OLD_READING_SHARE = 0.05
+"""Fitted: six of these cover a step of 30%, and a sigma of this share of the value still counts as covered."""
+_SENSOR_REJECTED = int(Reason.SENSOR_REJECTED)
+
+_HISTORY_DTYPE = np.dtype(
+    [
+        ("changed_at_us", "i8"),
+        ("held_at_us", "i8"),
+        ("confirmed_value", "f4"),  # The last that later readings have confirmed; NaN before the first value.
+        ("latest_value", "f4"),  # At the latest change or confirmation.
+        ("noise_sigma", "f4"),  # The smallest recent sigma; infinite before the first.
+        ("held_sigma", "f4"),  # The largest sigma since `held_at_us`.
+    ]
+)
+DOUBT_DTYPE = np.dtype(
+    [
+        ("key", "<i8"),
+        ("column", "u1"),  # That of a branch counts from CELLS_PER_ELEMENT.
+        *((name, "<f4") for name in ("confirmed_value", "noise_sigma", "held_sigma")),
+        *((name, "<u2") for name in ("change_age_ms", "held_age_ms")),
+    ]
+)
+"""A checkpoint's record of a cell whose history widens its sigma. The version's state has the history of the others."""
+_MAX_STORED_AGE_MS = np.iinfo(np.uint16).max
+
+
+@compile_inline
+def _get_own_row(index: CellIndex, quantities: RecordArray, target: RecordArray, cell: int) -> int:
+    """Return the row of the cell's reading, or NO_ROW if it has none or its sensor is rejected."""
+    row = index.cell_rows[cell]
+    is_read = row != NO_ROW and math.isfinite(quantities[row].value) and target["reason"] != _SENSOR_REJECTED
+    return int(row) if is_read else NO_ROW
+
+
+@compile_inline
+def _raise_sigma(index: CellIndex, buses: RecordArray, branches: RecordArray, cell: int, min_sigma: float) -> None:
+    """An exact zero stays exact: it follows from a position, an energization or the model."""
+    target, branch = get_cell(buses, branches, cell), cell // CELLS_PER_ELEMENT - len(buses)
+    if 0 < target["sigma"] < min_sigma:
+        target["sigma"] = min_sigma
+        if branch >= 0 and branches[branch, LOADING_COLUMN].sigma < min_sigma * index.loading_scales[branch]:
+            branches[branch, LOADING_COLUMN].sigma = min_sigma * index.loading_scales[branch]
+
+
+@compile_entry
+def cover_own_readings(index: CellIndex, quantities: RecordArray, buses: RecordArray, branches: RecordArray) -> None:
+    """Apply the rules 1 and 2 to a state's `buses` and `branches`. `quantities` are the frame's."""
+    for cell in range(len(index.cell_rows)):
+        target, column = get_cell(buses, branches, cell), cell % CELLS_PER_ELEMENT
+        row, is_on_bus = _get_own_row(index, quantities, target, cell), cell < buses.size
+        if row == NO_ROW or (is_on_bus and column == ANGLE_COLUMN):
+            continue
+        distance = abs(target["value"] - quantities[row].value)
+        noise_sigmas = VOLTAGE_READING_SIGMAS if is_on_bus and column == VOLTAGE_COLUMN else POWER_READING_SIGMAS
+        if distance**2 > noise_sigmas**2 * quantities[row].variance:
+            _raise_sigma(index, buses, branches, cell, distance / COVERING_SIGMAS)
+        if is_on_bus and column > ANGLE_COLUMN and quantities[row].oldest_age_us > MAX_READING_AGE_US:
+            _raise_sigma(index, buses, branches, cell, OLD_READING_SHARE * abs(float(target["value"])))
+
+
+@compile_helper
+def _find_oldest_ages(index: CellIndex, quantities: RecordArray, ages_us: IndexArray) -> None:
+    """Write to `ages_us[hop_count]` the age of the oldest reading within `hop_count` branches of each bus."""
+    for bus in range(ages_us.shape[1]):
+        ages_us[0, bus] = 0
+    for row in range(len(index.row_buses)):
+        bus = index.row_buses[row]
+        if bus != NO_ROW and math.isfinite(quantities[row].value):
+            ages_us[0, bus] = max(ages_us[0, bus], quantities[row].oldest_age_us)
+    for hop in range(HOP_COUNT):
+        for bus in range(ages_us.shape[1]):
+            ages_us[hop + 1, bus] = ages_us[hop, bus]
+        for branch in range(len(index.end_buses)):
+            for side in range(2):
+                bus, far_bus = index.end_buses[branch, side], index.end_buses[branch, 1 - side]
+                ages_us[hop + 1, bus] = max(ages_us[hop + 1, bus], ages_us[hop, far_bus])
+
+
+@compile_inline
+def _update_history(past: RecordArray, value: float, sigma: float, read_at_us: int, as_of_us: int) -> None:
+    """`read_at_us` is the time of the oldest reading on which the known `value` rests."""
+    if 0 < sigma < past["noise_sigma"]:
+        past["noise_sigma"] = sigma
+    if abs(value - past["latest_value"]) > CHANGE_SIGMAS * past["noise_sigma"]:
+        past["latest_value"], past["changed_at_us"] = value, as_of_us
+    elif read_at_us > past["changed_at_us"] or math.isnan(past["confirmed_value"]):
+        past["latest_value"] = past["confirmed_value"] = value
+    elif math.isnan(past["latest_value"]):  # A checkpoint came without its state.
+        past["latest_value"] = value
+    if sigma > past["held_sigma"] or read_at_us > past["held_at_us"]:
+        past["held_sigma"], past["held_at_us"] = sigma, as_of_us
+
+
+@compile_inline
+def _compute_min_sigma(past: RecordArray, value: float) -> float:
+    return float(max(abs(value - past["confirmed_value"]) / COVERING_SIGMAS, HELD_SIGMA_SHARE * past["held_sigma"]))
+
+
+@compile_entry
+def _cover_history(
+    index: CellIndex,
+    quantities: RecordArray,
+    state: tuple[RecordArray, RecordArray],
+    history: RecordArray,
+    ages_us: IndexArray,
+    as_of_us: int,
+    noise_growth: float,
+) -> None:
+    buses, branches = state
+    _find_oldest_ages(index, quantities, ages_us)
+    for cell in range(len(history)):
+        target, past, element = get_cell(buses, branches, cell), history[cell], cell // CELLS_PER_ELEMENT
+        past.noise_sigma *= noise_growth
+        if math.isnan(target["value"]) or (cell < buses.size and cell % CELLS_PER_ELEMENT == ANGLE_COLUMN):
+            continue
+        row = _get_own_row(index, quantities, target, cell)
+        if row != NO_ROW:
+            age_us = quantities[row].oldest_age_us
+        elif cell < buses.size:
+            age_us = ages_us[HOP_COUNT, element]
+        else:
+            first, second = index.end_buses[element - len(buses), 0], index.end_buses[element - len(buses), 1]
+            age_us = max(ages_us[HOP_COUNT, first], ages_us[HOP_COUNT, second])
+        value = float(target["value"])
+        _update_history(past, value, float(target["sigma"]), as_of_us - age_us, as_of_us)
+        _raise_sigma(index, buses, branches, cell, _compute_min_sigma(past, value))
+
+
+@compile_entry
+def _list_doubts(history: RecordArray, keys: Int64Array, bus_count: int, as_of_us: int, doubts: RecordArray) -> int:
+    count = 0
+    for cell in range(len(history)):
+        past, element = history[cell], cell // CELLS_PER_ELEMENT
+        if _compute_min_sigma(past, past.latest_value) > past.noise_sigma:
+            doubt, count = doubts[count], count + 1
+            doubt.key, doubt.column = (
+                keys[element],
+                cell % CELLS_PER_ELEMENT + CELLS_PER_ELEMENT * (element >= bus_count),
+            )
+            doubt.confirmed_value, doubt.noise_sigma = past.confirmed_value, past.noise_sigma
+            doubt.held_sigma = past.held_sigma
+            doubt.change_age_ms = min((as_of_us - past.changed_at_us) // 1000, _MAX_STORED_AGE_MS)
+            doubt.held_age_ms = min((as_of_us - past.held_at_us) // 1000, _MAX_STORED_AGE_MS)
+    return count
+
+
+class ConfirmationHistory:
+    """What one area's live versions have published, for the rules 3 and 4."""
+
+    def __init__(self, index: CellIndex, bus_keys: Int64Array, branch_keys: Int64Array) -> None:
+        self._index, self._bus_count = index, len(bus_keys)
+        self._keys = np.concatenate([bus_keys, branch_keys]).astype(np.int64)
+        self._ages_us = np.zeros((HOP_COUNT + 1, len(bus_keys)), np.int32)
+        self._history = np.zeros(len(index.cell_rows), _HISTORY_DTYPE)
+        self._history["confirmed_value"] = self._history["latest_value"] = np.nan
+        self._history["noise_sigma"], self._as_of_us = np.inf, 0
+
+    def widen_sigmas(self, state: State, quantities: RecordArray, as_of_us: int) -> None:
+        """Add a live version's `state` to the history, and change it in place. `quantities` are its frame's."""
+        elapsed_us, self._as_of_us = as_of_us - self._as_of_us, as_of_us
+        for name in ("changed_at_us", "held_at_us") if elapsed_us < 0 else ():  # The cluster's clock was corrected.
+            np.minimum(self._history[name], as_of_us, out=self._history[name])
+        growth = 1 + NOISE_GROWTH_PER_S * 1e-6 * min(max(elapsed_us, 0), MAX_READING_AGE_US)
+        tables = state.buses, state.branches
+        _cover_history(self._index, quantities, tables, self._history, self._ages_us, as_of_us, growth)
+
+    def load_kernels(self, unknown_state: State, quantities: RecordArray) -> None:
+        self.widen_sigmas(unknown_state, quantities, 0)
+        cover_own_readings(self._index, quantities, unknown_state.buses, unknown_state.branches)
+        self.encode_doubts()
+
+    def encode_doubts(self) -> bytes:
+        doubts = np.empty(len(self._history), DOUBT_DTYPE)
+        return doubts[: _list_doubts(self._history, self._keys, self._bus_count, self._as_of_us, doubts)].tobytes()
+
+    def adopt_history(self, state: State | None, encoded_doubts: bytes, as_of_us: int) -> None:
+        """Continue from the version of `as_of_us`, which another worker or model has published."""
+        history, doubts = self._history, np.frombuffer(encoded_doubts, DOUBT_DTYPE)
+        if state is not None:
+            cells = np.concatenate([state.buses, state.branches[:, :CELLS_PER_ELEMENT]]).ravel()
+            history["confirmed_value"] = history["latest_value"] = cells["value"]
+            history["noise_sigma"] = np.where(cells["sigma"] > 0, cells["sigma"], np.inf)
+        is_on_branch, self._as_of_us = doubts["column"] >= CELLS_PER_ELEMENT, as_of_us
+        for is_selected, first, stop in ((~is_on_branch, 0, self._bus_count), (is_on_branch, self._bus_count, None)):
+            elements, is_found = find_rows(self._keys[first:stop], doubts["key"])
+            records = doubts[is_found & is_selected]
+            rows = (
+                CELLS_PER_ELEMENT * (first + elements[is_found & is_selected]) + records["column"] % CELLS_PER_ELEMENT
+            )
+            for name in ("confirmed_value", "noise_sigma", "held_sigma"):
+                history[name][rows] = records[name]
+            history["changed_at_us"][rows] = as_of_us - 1000 * records["change_age_ms"].astype(np.int64)
+            history["held_at_us"][rows] = as_of_us - 1000 * records["held_age_ms"].astype(np.int64)

@@ -1,0 +1,102 @@
+"""A sigma covers the quantity's own reading, and a change that no later reading has confirmed."""
+
+import numpy as np
+import pytest
+
+from gridtwin.estimation.checkpoints import Section, encode_section, read_section
+from gridtwin.estimation.estimator import Estimator
+from gridtwin.model.state import Label
+from tests.estimation.timeline import GENERATORS, Timeline, create_ring_system, import_tables
+
+INTERFACES = {
+    "live": lambda timeline: timeline.samples[-1].state,
+    "past": lambda timeline: timeline.estimate_past(timeline.samples[-1], timeline.samples[-2]),
+    "files": Timeline.estimate_files,
+}
+
+
+@pytest.mark.parametrize("interface", INTERFACES)
+@pytest.mark.parametrize("sensor_sigma", [0.004, 0.0045, 0.005, 0.0055])
+def test_the_sigma_covers_a_tap_that_only_a_coarse_voltage_sensor_shows(interface, sensor_sigma):
+    points = [("voltage_pu", 1, "", 0.001), ("voltage_pu", 2, "", sensor_sigma)]
+    points += [(kind, 1, "from", 0.1) for kind in ("p_flow_mw", "q_flow_mvar")]
+    rows = [f"s{index},g,{','.join(map(str, point))},periodic,," for index, point in enumerate(points)]
+    timeline = Timeline(import_tables({1: (0, 0), 2: (20, 5)}, GENERATORS[:1], [(1, 2, 0.003, 0.1, 0, 1)], rows, 1))
+    bus = timeline.find_bus(2)
+    true_voltage_pu = timeline.truths[0].buses[bus, 0] / 1.025
+    timeline.filters["s1"] = lambda _: true_voltage_pu + 1e-6 * timeline.time_s
+    timeline.advance(2)
+    voltage = INTERFACES[interface](timeline).buses[bus, 0]
+    assert not abs(voltage["value"] - true_voltage_pu) > 6 * voltage["sigma"]
+
+
+@pytest.mark.parametrize("interface", INTERFACES)
+def test_the_sigma_of_an_injection_covers_a_step_once_its_reading_is_five_seconds_old(interface):
+    timeline = Timeline(create_ring_system(scanned_buses=range(1, 11)))
+    timeline.advance(4)
+    assert INTERFACES[interface](timeline).buses["sigma"][timeline.find_bus(5), 2] < 1.5
+    timeline.advance(3)
+    injection = INTERFACES[interface](timeline).buses[timeline.find_bus(5), 2]
+    assert 6 * injection["sigma"] > 0.29 * abs(injection["value"])
+
+
+def step_load(area_count):
+    """Return a timeline whose last version is the first to show a step of 40 MW at bus 5."""
+    timeline = Timeline(create_ring_system(area_count))
+    timeline.advance(2)
+    timeline.change_load(5, 40)
+    timeline.advance(0.1)
+    return timeline
+
+
+def get_injection(timeline):
+    return timeline.samples[-1].state.buses[timeline.find_bus(5), 2]
+
+
+@pytest.mark.parametrize("area_count", [1, 3])
+def test_a_step_shows_at_once_with_a_sigma_that_covers_the_old_value_until_the_next_reading(area_count):
+    timeline = step_load(area_count)
+    for _ in range(4):
+        assert get_injection(timeline)[["value", "sigma"]].item() == pytest.approx((-95, 8), abs=1)
+        timeline.advance(0.1)
+    timeline.advance(0.6)
+    assert get_injection(timeline)["label"] == Label.OBSERVED
+    assert get_injection(timeline)["sigma"] < 1
+    assert not any(read_section(item, Section.UNCONFIRMED_VALUES) for item in timeline.samples[-1].checkpoints)
+
+
+@pytest.mark.parametrize("area_count", [1, 3])
+@pytest.mark.parametrize("has_state", [True, False])
+def test_an_unconfirmed_step_outlasts_a_failover(area_count, has_state):
+    timeline = step_load(area_count)
+    timeline.move_areas()
+    if not has_state:
+        for area, checkpoint in enumerate(timeline.samples[-1].checkpoints):
+            timeline.estimator.adopt(area, None, checkpoint)
+    timeline.advance(0.2)
+    assert get_injection(timeline)["sigma"] == pytest.approx(8, abs=1)
+    timeline.advance(2)
+    assert get_injection(timeline)["sigma"] < 4  # The adopted sigma decays as a term for lag.
+
+
+def test_a_step_during_a_failover_is_unconfirmed():
+    timeline = Timeline(create_ring_system())
+    timeline.advance(2)
+    timeline.move_areas()
+    timeline.change_load(5, 40)
+    timeline.advance(0.1)
+    assert get_injection(timeline)["sigma"] == pytest.approx(8, abs=1)
+
+
+@pytest.mark.parametrize("size", [1, 8, 13])
+def test_sections_are_read_back_and_do_not_disturb_the_rest_of_a_checkpoint(size):
+    timeline = Timeline(create_ring_system())
+    timeline.advance(3)
+    (checkpoint,), payload = timeline.samples[-1].checkpoints, np.arange(size, dtype=np.uint8).tobytes()
+    assert read_section(checkpoint, Section.FLUSH_INTERVALS) == read_section(b"", Section.FLUSH_INTERVALS) == b""
+    extended = checkpoint + encode_section(99, payload) + encode_section(98, 2 * payload)
+    assert (read_section(extended, 99), read_section(extended, 98)) == (payload, 2 * payload)
+    estimators = [Estimator(timeline.system) for _ in range(2)]
+    for estimator, item in zip(estimators, (checkpoint, extended), strict=True):
+        estimator.adopt(0, None, item)
+    assert estimators[0].create_checkpoints([0]) == estimators[1].create_checkpoints([0])
