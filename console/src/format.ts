@@ -62,6 +62,7 @@ export const REASON_TEXTS = [
   "there is no recent evidence",
   "the report contradicts the flows",
   "a crew reported it",
+  "only one gateway's exact zeros report it dead, and failed inputs read the same",
 ];
 
 /** Indexed by gridtwin.model.frame.Evidence. */

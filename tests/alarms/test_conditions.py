@@ -10,7 +10,7 @@ from gridtwin.alarms.rules import AreaTelemetry
 from gridtwin.alarms.tracker import ConditionTracker
 from gridtwin.api.reports import describe_model, rank_violations
 from gridtwin.model.sensors import Position
-from gridtwin.model.state import Label, ValueFlag, concatenate_states
+from gridtwin.model.state import Label, Reason, ValueFlag, concatenate_states
 from gridtwin.model.times import parse_time
 from tests.api.harness import AREA_COUNT, create_area_state, create_system
 
@@ -191,6 +191,17 @@ def test_dead_bus_has_an_alarm_if_it_had_an_injection_that_the_model_lacks(syste
     assert [(item.kind, item.element_id) for item in grid.advance(80)] == [
         ("loss_of_supply", system.grid.buses.id[loaded])
     ]
+
+
+def test_bus_that_is_reported_dead_has_a_loss_of_supply_until_it_is_energized(grid):
+    bus, other = np.flatnonzero(~grid.system.grid.buses.is_zero_injection)[:2]
+    for index, reason in ((bus, Reason.REPORTED_DEAD), (other, Reason.UNOBSERVABLE)):
+        grid.state.energized[index] = 0, Label.UNKNOWN, reason
+    (alarm,) = grid.advance(20)
+    assert (alarm.kind, alarm.element_id) == ("loss_of_supply", grid.system.grid.buses.id[bus])
+    assert alarm.cause.startswith("Reported outage around")
+    grid.state.energized[bus] = 1, Label.OBSERVED, Reason.MEASURED
+    assert [(item.key, bool(item.ended_at)) for item in grid.advance(6)] == [(alarm.key, True)]
 
 
 def test_loss_of_supply_outlasts_a_model_without_the_load(grid):

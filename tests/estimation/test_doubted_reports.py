@@ -10,7 +10,7 @@ from gridtwin.estimation.local import estimate_frames
 from gridtwin.model.frame import Evidence, QuantityFlag
 from gridtwin.model.grid import get_end_buses
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position, SensorKind
-from gridtwin.model.state import Label
+from gridtwin.model.state import Label, Reason
 from tests.estimation.support import (
     POWER_KINDS,
     assert_power_balances,
@@ -188,14 +188,15 @@ def test_a_frozen_gateway_is_distrusted_although_its_readings_fit(system):
     assert get_coverage(state) == 1
 
 
-def test_a_feed_without_noise_has_no_frozen_gateway_and_shows_a_radial_trip(system):
+def test_a_feed_without_noise_has_no_frozen_gateway_and_reports_a_radial_trip(system):
     estimator, (bus, branch, _) = Estimator(system), find_leaf(create_case(system), [SensorKind.P_FLOW_MW])
     for step in range(10):
         case = create_case(system, 0, get_ends([branch]) if step > 4 else (), noise=0, time_s=0.4 * step)
         state = case.estimate(estimator, is_live=True)
         assert len(state.rejections) == 0
-    assert (state.energized["value"][bus], state.energized["label"][bus]) == (0, Label.OBSERVED)
-    assert (state.breakers["label"] == Label.OBSERVED).all()
+    assert np.flatnonzero(state.energized["label"] == Label.UNKNOWN).tolist() == [bus]
+    assert state.energized["reason"][bus] == Reason.REPORTED_DEAD
+    assert (state.breakers["label"][system.breakers.branch_index != branch] == Label.OBSERVED).all()
 
 
 def test_a_gateway_that_replaces_its_readings_with_zeros_one_by_one_is_distrusted_early(system):

@@ -5,7 +5,7 @@ import pytest
 
 from gridtwin.model.sensors import Position
 from gridtwin.model.state import Label
-from tests.estimation.test_dead_buses import assert_opening_is_observed
+from tests.estimation.test_dead_buses import assert_reported_dead
 from tests.estimation.timeline import GENERATORS, LOADS, Timeline, create_ring_system, import_tables, list_flow_sensors
 
 
@@ -42,7 +42,7 @@ def test_failed_input_card_with_few_of_its_gateways_points_deenergizes_no_bus():
 
 
 @pytest.mark.parametrize("is_real", [False, True])
-def test_flows_beyond_an_unmetered_coupler_tell_its_opening_from_a_failed_card(is_real):
+def test_opening_of_an_unmetered_coupler_and_a_failed_card_give_no_lasting_error(is_real):
     """Buses 2 and 3 are one substation's busbars. No load is metered, so no reading determines the coupler's flow."""
     rows = [f"v{bus},g{min(bus, 2)},voltage_pu,{bus},,0.002,periodic,," for bus in (1, 2, 3)]
     rows += [f"cb2{side},g2,breaker,2,{side},,on_change,," for side in ("from", "to")]
@@ -56,7 +56,7 @@ def test_flows_beyond_an_unmetered_coupler_tell_its_opening_from_a_failed_card(i
     timeline.advance(4)
     if is_real:
         timeline.switch_branch(2, False)
-        assert_opening_is_observed(timeline, timeline.advance(16), 2)
+        assert_reported_dead(timeline, timeline.advance(16), 3, 4)
     else:
         timeline.filters |= dict.fromkeys(["v3", "p3", "q3"], lambda _: 0.0)
         timeline.filters |= dict.fromkeys(["cb2from", "cb2to"], lambda _: Position.OPEN)
@@ -96,7 +96,7 @@ def test_trip_soon_after_a_closing_is_no_failed_input_card():
     for is_closed, duration_s in ((False, 7), (True, 2), (False, 4)):
         timeline.switch_branch(10, is_closed)
         state = timeline.advance(duration_s)
-    assert_opening_is_observed(timeline, state, 10)
+    assert_reported_dead(timeline, state, 9)
 
 
 @pytest.mark.parametrize("omitted", [(), ("p8", "q8")], ids=str)
@@ -114,12 +114,12 @@ def test_input_card_that_fails_during_an_outage_hides_no_restoration(outage_s, h
 
 
 @pytest.mark.parametrize("change_mw", [20, 5, -12])
-def test_load_step_that_is_unlike_a_restoration_leaves_an_opening_observed(change_mw):
+def test_metered_load_step_leaves_a_bus_reported_dead(change_mw):
     timeline = create_substation_timeline(omitted=())
     timeline.switch_branch(10, False)
     timeline.advance(3)
     timeline.change_load(8, change_mw)
-    assert_opening_is_observed(timeline, timeline.advance(4), 10)
+    assert_reported_dead(timeline, timeline.advance(4), 9)
 
 
 @pytest.mark.parametrize("change_mw", [20, 5, -12])
@@ -189,14 +189,14 @@ def test_failed_card_hides_no_restoration_of_an_export_after_a_failover():
     assert not timeline.list_errors(timeline.time_s, state)
 
 
-def test_brief_error_of_a_supply_meter_leaves_an_opening_observed():
+def test_brief_error_of_a_supply_meter_leaves_a_bus_reported_dead():
     timeline = create_substation_timeline()
     timeline.switch_branch(10, False)
     timeline.advance(15)
     timeline.filters["p9to"] = lambda value: value - 24
     timeline.advance(1.5)
     timeline.filters.clear()
-    assert_opening_is_observed(timeline, timeline.advance(16), 10)
+    assert_reported_dead(timeline, timeline.advance(16), 9)
 
 
 @pytest.mark.parametrize("delay_s", [1.5, 5])
@@ -279,5 +279,63 @@ def test_outage_of_the_supplying_bus_before_its_next_scan_hides_no_restoration()
     timeline.advance(4)
     del timeline.filters["p9to"]
     timeline.switch_branch(9, True)
+    state = timeline.advance(7)
+    assert not timeline.list_errors(timeline.time_s, state)
+
+
+def test_failed_card_of_a_small_load_deenergizes_no_bus():
+    timeline = create_large_substation_timeline()
+    timeline.change_load(9, -18)
+    fail_input_card(timeline, 3)
+    state = timeline.advance(7)
+    assert not timeline.list_errors(timeline.time_s, state)
+
+
+def test_failed_card_deenergizes_no_bus_before_the_supply_is_scanned():
+    timeline = create_large_substation_timeline(scanned_buses=[3, 7, 8, 9], scan_period_s=4)
+    timeline.advance(0.5)
+    timeline.due_times_s[:] = np.random.default_rng(2).uniform(0.5, 4, len(timeline.due_times_s))
+    fail_input_card(timeline, 9, delay_s=8)
+    timeline.due_times_s[np.isin(timeline.sensor_ids, ["cb10from", "cb10to"])] = 0
+    timeline.advance(8)
+    assert not timeline.list_lasting_errors()
+
+
+def test_failed_card_deenergizes_no_bus_after_a_failover_among_staggered_scans():
+    assert_failover_hides_no_failed_card(has_supply_scan=True)
+
+
+def test_failed_card_with_few_points_hides_no_restoration():
+    timeline = create_large_substation_timeline()
+    timeline.advance(4)
+    timeline.switch_branch(10, False)
+    fail_input_card(timeline, 3)
+    timeline.switch_branch(10, True)
+    state = timeline.advance(7)
+    assert not timeline.list_errors(timeline.time_s, state)
+
+
+def test_hidden_restoration_before_an_outage_gives_no_lasting_false_value():
+    timeline = Timeline(
+        create_ring_system(substation=(8, 9), omitted=("p8", "q8"), scanned_buses=LOADS, scan_period_s=2)
+    )
+    timeline.has_zero_clamp = True
+    timeline.advance(5.9)
+    timeline.switch_branch(10, False)
+    fail_input_card(timeline, delay_s=2)
+    timeline.advance(5)
+    for branch_id, is_closed, duration_s in ((10, True, 2), (9, False, 2), (9, True, 9)):
+        timeline.switch_branch(branch_id, is_closed)
+        timeline.advance(duration_s)
+    assert not timeline.list_lasting_errors()
+
+
+def test_simultaneous_fall_of_a_load_hides_no_restoration():
+    timeline = create_substation_timeline()
+    timeline.switch_branch(10, False)
+    fail_input_card(timeline)
+    timeline.change_load(9, -6)
+    timeline.switch_branch(10, True)
+    timeline.change_load(8, -14)
     state = timeline.advance(7)
     assert not timeline.list_errors(timeline.time_s, state)

@@ -6,12 +6,10 @@ expectation is strict.
 
 import pytest
 
-from benchmarks.replay.instances import replay_instance
-from benchmarks.replay.pipeline import START_US, PipelineOptions
-from gridtwin.simulator.instances import NETWORKS, InstanceSpace, create_instance
 from tests.estimation.sensor_plans import create_plan_case
 from tests.estimation.support import get_coverage
 from tests.estimation.test_sigma_coverage import measure_three_sigma_fraction, replay_outside_fault
+from tests.support.instances import replay_seed
 
 
 def mark_open_bug(reason):
@@ -20,11 +18,6 @@ def mark_open_bug(reason):
 
 def create_case(reason, *values):
     return pytest.param(*values, marks=mark_open_bug(reason), id=reason.partition(":")[0])
-
-
-async def replay_seed(seed, **choices):
-    instance = create_instance(seed, START_US, InstanceSpace(networks=NETWORKS["held_out"], **choices))
-    return (await replay_instance(instance, PipelineOptions(100.0, keeps_entries=True)))[0]
 
 
 @pytest.mark.parametrize(

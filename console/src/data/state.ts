@@ -13,6 +13,7 @@ export const BUS_COLUMN_COUNT = 4;
 export const BRANCH_COLUMN_COUNT = 5;
 export const REASON_UNDETERMINED = 3;
 export const REASON_NO_EVIDENCE = 12;
+const REASON_REPORTED_DEAD = 15;
 export const MAX_EVIDENCE_AGE_S = 5;
 
 /** Item `column * rowCount + row` of each array. `value` and `sigma` are NaN where the label is unknown. */
@@ -100,6 +101,10 @@ export class GridState {
       evidence: allocate(Uint8Array, counts.breaker),
       lastReportPosition: allocate(Uint8Array, counts.breaker),
     };
+  }
+
+  isReportedDead(bus: number): boolean {
+    return this.energized.label[bus] === Label.unknown && this.energized.reason[bus] === REASON_REPORTED_DEAD;
   }
 
   isDeEnergized(bus: number): boolean {

@@ -80,6 +80,9 @@ function BusDetails({ index, ...view }: DetailProps) {
           </strong>
           <LabelBadge label={energizedLabel} reason={state.energized.reason[index]} />
         </p>
+        {state.isReportedDead(index) && (
+          <p class="callout warning">Reported dead by one gateway, without confirmation. Treat it as live.</p>
+        )}
         {sheddingStep > 0 && <p class="callout warning">{`Load is shed here from step ${sheddingStep} on.`}</p>}
         <ValueTable
           rows={[

@@ -72,6 +72,7 @@ function Tooltip({ store, picture, element, x, y }: ViewProps & { element: Eleme
     <div class="tooltip" style={{ transform: `translate(${offsetX}, ${offsetY})` }}>
       <strong>{store.model.getName(element)}</strong>
       {element.kind === "bus" && state.isDeEnergized(element.index) && <div>de-energized</div>}
+      {element.kind === "bus" && state.isReportedDead(element.index) && <div>reported dead, may be energized</div>}
       {values.map(([analog, unit]) => (
         <div>
           <AnalogValue analog={analog} unit={unit} /> <LabelBadge label={analog.label} />

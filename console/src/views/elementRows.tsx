@@ -7,7 +7,8 @@ export type DetailProps = ViewProps & { index: number };
 
 export function BusRow({ store, picture: { state }, index }: DetailProps) {
   const voltage = getAnalog(state.buses, index, BusColumn.voltage);
-  const detail = `bus ${store.model.document.buses.id[index]}${state.isDeEnergized(index) ? ", de-energized" : ""}`;
+  const supply = state.isDeEnergized(index) ? ", de-energized" : state.isReportedDead(index) ? ", reported dead" : "";
+  const detail = `bus ${store.model.document.buses.id[index]}${supply}`;
   return (
     <Row store={store} element={{ kind: "bus", index }} detail={detail}>
       <AnalogValue analog={voltage} unit="pu" />

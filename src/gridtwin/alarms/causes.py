@@ -7,7 +7,7 @@ import numpy as np
 from scipy.sparse.csgraph import dijkstra
 
 from gridtwin.alarms.elements import Elements
-from gridtwin.alarms.rules import find_dead_buses
+from gridtwin.alarms.rules import find_unsupplied_buses
 from gridtwin.arrays import BoolArray, IndexArray
 from gridtwin.model.graph import build_adjacency, find_components
 from gridtwin.model.sensors import Position
@@ -72,7 +72,7 @@ class CauseFinder:
         bus_elements = self._elements["bus"]
         nearby_buses = buses
         if kind == "loss_of_supply":
-            is_dead = find_dead_buses(state)
+            is_dead = find_unsupplied_buses(state)
             _, island = find_components(len(is_dead), *self._ends[:, is_dead[self._ends].all(axis=0)])
             nearby_buses = self._find_island_representatives(island)[island[buses]]
         causes = []
@@ -81,7 +81,8 @@ class CauseFinder:
             if operation is not None:
                 causes.append(operation)
             elif kind == "loss_of_supply":
-                causes.append(Cause(f"island/{bus_elements.keys[bus]}", f"Blackout around {bus_elements.names[bus]}"))
+                subject = "Reported outage" if state.energized["label"][bus] == Label.UNKNOWN else "Blackout"
+                causes.append(Cause(f"island/{bus_elements.keys[bus]}", f"{subject} around {bus_elements.names[bus]}"))
             else:
                 causes.append(Cause(f"{kind}/{area}", f"{_SUBJECTS[kind]} in area {area}"))
         return causes

@@ -18,7 +18,7 @@ from gridtwin.arrays import RecordArray
 from gridtwin.client.operator import OperatorClient
 from gridtwin.client.operator_update import Update
 from gridtwin.model.sensors import Position
-from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS, Label, concatenate_states
+from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS, Label, Reason, concatenate_states
 from gridtwin.model.system import list_area_rows
 from gridtwin.model.times import format_time
 from gridtwin.protocol.operator import GridModel
@@ -48,6 +48,7 @@ class Summary(msgspec.Struct):
     labels: dict[str, dict[str, int]]
     open_breaker_count: int
     de_energized_bus_count: int
+    reported_dead_bus_count: int
     rejected_sensor_count: int
     highest_loading_percent: list[Extreme]
     lowest_voltage_pu: list[Extreme]
@@ -99,6 +100,7 @@ def summarize_update(update: Update, model: GridModel) -> Summary:
         },
         int((breakers["position"] == Position.OPEN).sum()),
         int(is_dead.sum()),
+        int((state.energized["reason"] == Reason.REPORTED_DEAD).sum()),
         len(state.rejections),
         _find_extremes(loadings, -loadings["value"], branch_rows, model.branches.id, model.branches.name),
         _find_extremes(
@@ -141,7 +143,7 @@ def _format_screen(summary: Summary | None) -> Group:
         labels.add_row(name, *map(str, counts.values()))
     totals = (
         f"{summary.open_breaker_count} breakers open, {summary.de_energized_bus_count} buses de-energized, "
-        f"{summary.rejected_sensor_count} sensors rejected"
+        f"{summary.reported_dead_bus_count} reported dead, {summary.rejected_sensor_count} sensors rejected"
     )
     parts: list[Text | Table] = [_format_headline(summary), Text(), labels, Text(), Text(totals)]
     for title, extremes in (

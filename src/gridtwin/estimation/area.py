@@ -1,6 +1,5 @@
 """One area's part of an attempt, from its frame to its labelled state."""
 
-from dataclasses import replace
 from functools import cached_property
 
 import numpy as np
@@ -36,10 +35,9 @@ from gridtwin.estimation.network import (
     cuts,
     islands,
     layout,
+    outages,
     physics,
     reports,
-    restorations,
-    supply_steps,
     ties,
 )
 from gridtwin.estimation.network.layout import Structure
@@ -83,7 +81,7 @@ from gridtwin.estimation.solver import convergence, critical, products, roots, s
 from gridtwin.estimation.solver.structure_cache import RETAINED_STRUCTURE_COUNT, StructureCache
 from gridtwin.estimation.solver.variances import Variances
 from gridtwin.model.catalog import list_element_keys
-from gridtwin.model.frame import NO_AGE_US, Frame, QuantityFlag
+from gridtwin.model.frame import NO_AGE_US, Frame
 from gridtwin.model.gateways import MAX_LATENESS_US
 from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.state import Label, State, create_unknown_state
@@ -286,10 +284,6 @@ class Area:
             tables, self._quantity_map, frame.quantities, frame.gateway_age_us, as_of_us
         )
         has_returned |= has_revoked_step and self.explainer.conclusion is not None
-        has_new_verdict, has_revoked_opening = restorations.revoke_confirmations(tables, as_of_us)
-        if has_revoked_opening:
-            frame = replace(frame, quantities=frame.quantities.copy())
-            restorations.remove_unconfirmed_zeros(tables, self._quantity_map, frame.quantities)
         times_us = as_of_us, min(switching_age_us, step_age_us), elapsed_us
         is_surprising = readings.load_quantities(
             tables, self._quantity_map, frame.quantities, frame.gateway_age_us, times_us
@@ -298,9 +292,6 @@ class Area:
             expire_silent_gateways(tables, frame.gateway_age_us)
         self._operations.restore_change_ages(as_of_us)
         reports.void_doubted_reports(tables, frame.breakers, as_of_us, self._is_cold)
-        has_new_verdict |= supply_steps.update_opening_verdicts(tables, as_of_us)
-        if has_new_verdict:  # Verdicts only decide whether exact zeros count.
-            has_returned |= bool((tables.facts["flags"] & QuantityFlag.ZERO).any())
         cuts.void_possible_cuts(tables, tie_table, self._is_cold)
         steps.discount_hidden_steps(tables, tie_table, max(elapsed_us, 0))
         discount_expired_gateways(tables, frame.gateway_age_us)
@@ -403,7 +394,7 @@ class Area:
         is_changed, has_exact_zero = readings.classify_buses(tables)
         is_changed |= is_setting_changed
         is_undecided = breakers.choose_positions(tables)
-        reports.mark_unconfirmed_openings(tables, self._is_live)
+        is_undecided |= reports.mark_unconfirmed_openings(tables, self._is_live)
         if self._rejects_bad_data and (is_impossible or is_changed or is_undecided):
             self.explainer.request_search(Urgency.URGENT if has_exact_zero else Urgency.PROMPT)
         return breakers.assign_modes(tables, True) or is_changed or self._has_pocket
@@ -732,7 +723,6 @@ class Area:
         deadbands.cover_shared_lag(tables, structure, self._quantity_map, self._deadbands, self._external_deadband)
         islands.exclude_stopped_sources(tables, self.components, np.zeros((0, 2), np.int64), 0)
         self._operations.load_fault_kernels(self._frame.quantities)
-        restorations.remove_unconfirmed_zeros(tables, self._quantity_map, self._frame.quantities.copy())
         relaxation.relax_unmeasured_branches(tables, np.zeros(self._gateway_count, np.bool_))
         critical.add_critical_errors(tables, structure, np.zeros(len(tables.rows)))
         critical.mark_dependent_rows(tables, structure, np.zeros(len(tables.rows)))
@@ -801,6 +791,7 @@ class Area:
         has_discounts = self.explainer.has_discounts and not self.explainer.has_slow_sensors
         state = self._states.create_state(frame, breaker_states, tie_table, is_live, has_discounts, is_grid_silent)
         self._operations.withhold_unconfirmed_restorations(state)
+        outages.label_reported_outages(tables, state.buses, state.energized)
         if is_distorted:
             tables.estimate_point[:] = tables.point
         self._setting_labeller.test_taps(tables, self._structure, as_of_us, is_live)

@@ -20,13 +20,6 @@ from gridtwin.estimation.measurements.setting_changes import CHANGE_HISTORY_DTYP
 from gridtwin.estimation.network.layout import CLOSED, OPEN, UNREPORTED, Tables
 from gridtwin.estimation.network.operations import OperationHistory
 from gridtwin.estimation.network.reports import DOUBTED_DROP_MEMORY_US, has_dropped
-from gridtwin.estimation.network.supply_steps import (
-    CONFIRMED,
-    REVOKED,
-    UNTESTED,
-    get_opening_verdict,
-    set_opening_verdict,
-)
 from gridtwin.estimation.parameters import MAX_CONFIRMATION_DELAY_US, STEP_MEMORY_US
 from gridtwin.model.catalog import get_sensor_keys, list_element_keys
 from gridtwin.model.sensors import SensorKind
@@ -175,7 +168,7 @@ def _select_records(
         is_default &= end.has_been_closed == (is_closed[index] and has_report) and not end.is_inferred_open
         is_default &= not (end.is_doubted or end.is_refuted or end.may_be_cut or past.changed_at_us > 0)
         is_default &= tables.branches[ends[index] // 2].plausible == 0 or end.report == UNREPORTED
-        is_default &= get_opening_verdict(end) == UNTESTED and not end.may_isolate_dead_bus
+        is_default &= not end.may_isolate_dead_bus
         rows[count] = index
         count += not is_default or as_of_us - end.confirmed_at_us < STEP_MEMORY_US
     breaker_count = count
@@ -242,9 +235,6 @@ class CheckpointCodec:
             records["assumed_far_report"] = tables.ends["assumed_report"][ends ^ 1]
             is_isolating = tables.ends["may_isolate_dead_bus"][ends] & (records["refuted_at_us"] == 0)
             records["refuted_at_us"][is_isolating] = _MAY_ISOLATE_DEAD_BUS
-            for row in np.flatnonzero(tables.branches["has_pending_supply_step"][ends // 2]):
-                if get_opening_verdict(records[row]) == CONFIRMED:  # No record has that step.
-                    set_opening_verdict(records[row], REVOKED)
             parts[0] = records.tobytes()
         has_slack = tables.buses["had_slack"][: tables.own_count]
         rates = tables.buses["island_rate"][: tables.own_count][

@@ -107,8 +107,6 @@ FULL_SCALE_SIGMAS = 500.0
 """Derived: a power sensor's sigma is about 1% of its range, so a larger reading is suspect."""
 MIN_ZERO_COUNT = 4
 """Derived: noisy sensors do not read exactly 0, and one meter that clamps small values has up to three readings."""
-MIN_ZERO_SHARE = 0.3
-"""Fitted: a gateway with a voltage of exactly 0 is suspected if this share of its readings is exactly 0."""
 MIN_ZERO_STEP_COUNT = 2
 """Fitted: after a real opening, the other readings of the gateway step too, and are not exactly 0."""
 MIN_REPEAT_COUNT = 6

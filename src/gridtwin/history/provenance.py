@@ -35,6 +35,7 @@ REASON_EXPLANATIONS = {
     Reason.NO_EVIDENCE: "Neither a usable report nor the flows determine the position.",
     Reason.CONTRADICTED: "The reported position contradicts the flows.",
     Reason.OVERRIDE: "An operator entered a crew's report of this position.",
+    Reason.REPORTED_DEAD: "One gateway's exact zeros report an outage, but failed inputs would read the same.",
 }
 FLAG_EXPLANATIONS = {
     "critical": "It rests on one sensor that no other reading can check.",

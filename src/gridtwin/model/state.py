@@ -38,6 +38,7 @@ class Reason(IntEnum):
     NO_EVIDENCE = 12
     CONTRADICTED = 13
     OVERRIDE = 14
+    REPORTED_DEAD = 15
 
 
 class ValueFlag(IntFlag):

@@ -27,6 +27,7 @@ from gridtwin.estimation.explanations.search import Search, Steps
 from gridtwin.estimation.explanations.status_scans import measure_closing_variances
 from gridtwin.estimation.explanations.transformations import check_transformations
 from gridtwin.estimation.explanations.unknown_settings import find_estimated_settings
+from gridtwin.estimation.explanations.zeros import find_unrefuted_readings
 from gridtwin.estimation.network.layout import (
     ALL_HYPOTHESES,
     BOTH_CLOSED,
@@ -140,6 +141,7 @@ def conclude_search(
         analysis, positions = yield from _resolve_positions(search, assumptions, reports)
     positions[_find_overruled_branches(search, frozen, positions)] |= BOTH_CLOSED
     positions[_find_required_branches(search, shared, analysis) & (positions > 0)] |= BOTH_CLOSED
+    is_rejected &= ~find_unrefuted_readings(region, hypotheses.evidence, hypotheses.signatures.zeros, analysis)
     is_unexplained = _find_unexplained_buses(search, analysis)
     connections = yield from find_connection_doubts(search)
     if connections.is_misconnected.any():  # Parameters must not be fitted to what wrong connections would explain.
@@ -172,6 +174,8 @@ def conclude_search(
     injection_variances = connections.injection_variances + measure_closing_variances(region, hypotheses.evidence)
     protection_variances[region.bus_count : 2 * region.bus_count] += injection_variances[:, None]
     is_affected = is_unexplained | (injection_variances > 0) | hypotheses.has_unknown_shunt
+    voltages = hypotheses.evidence.readings[: region.bus_count, 1]
+    is_affected |= voltages["is_zero"] & np.isfinite(voltages["variance"])  # The proof of its outage may expire.
     is_affected[layout.end_bus[2 * np.flatnonzero(hypotheses.has_unknown_tap)]] = True
     for hypothesis in disturbances - {KNOWN_CHANGE}:
         is_affected[hypotheses.find_buses(hypothesis)] = True
@@ -246,6 +250,7 @@ def _select_reports(
     is_unchanged = (ends["change_age_us"] > MAX_READING_AGE_US) & ~is_crew_report
     reports[(reports == CLOSED) & ~ends["is_presumed_closed"] & is_unchanged.all(axis=1, keepdims=True)] = UNREPORTED
     reports[hypotheses.branch_ends["may_have_opened"] & (reports == CLOSED)] = UNREPORTED
+    reports[hypotheses.signatures.zeros.may_be_cut] = UNREPORTED
     if any(item.kind == Kind.CHANGE for item in disturbances):
         # A false operation makes the readings that contradict it look obsolete.
         reports[hypotheses.changes.find_unconfirmed_operations() // 2] = UNREPORTED
@@ -301,7 +306,7 @@ def _find_hidden_faults(search: Search, shared: Explanation) -> Explanation:
     dropped = [
         item
         for item in search.carried - shared
-        if item.kind in LASTING_KINDS
+        if item.kind in LASTING_KINDS | {Kind.WRONG_STATUSES}
         or (item.kind == Kind.FAILED_GATEWAY and search.hypotheses.has_reported_since_change(item.subject))
     ]
     if not dropped:
@@ -340,7 +345,7 @@ def _divide_variances(
             continue
         if kind in GATEWAY_KINDS:
             is_old = kind == Kind.FAILED_GATEWAY and hypotheses.is_gateway_excused(subject)
-            is_old &= subject not in hypotheses.marked_gateways and hypothesis not in hypotheses.evident_failures
+            is_old &= subject not in (*hypotheses.signatures.marked_gateways, *hypotheses.signatures.failed_gateways)
             is_blamed = any(item.kind in GATEWAY_KINDS and item.subject == subject for item in search.best)
             is_faulty = kind != Kind.NOISY_GATEWAY and is_blamed and not is_old
             is_old = is_old and not hypotheses.has_reported_since_change(subject)  # Its next flush is no better.

@@ -4,7 +4,7 @@ import numpy as np
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import connected_components
 
-from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array
+from gridtwin.arrays import BoolArray, ByteArray, FloatArray, Int64Array
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.region import Region
 from gridtwin.estimation.measurements.readings import DEAD_VOLTAGE_PU, SIGNIFICANT_SIGMAS
@@ -21,10 +21,10 @@ def find_live_readings(region: Region, values: FloatArray, variances: FloatArray
     return np.asarray(is_live[:, 0] | is_live[:, 1])
 
 
-def _label_parts(region: Region, is_joined: BoolArray) -> IndexArray:
+def label_parts(region: Region, is_joined: BoolArray) -> Int64Array:
     pairs = region.layout.end_bus[: 2 * region.branch_count].reshape(-1, 2)[is_joined]
     graph = csr_array((np.ones(len(pairs)), pairs.T), shape=(region.bus_count, region.bus_count))
-    return np.asarray(connected_components(graph, directed=False)[1])
+    return np.asarray(connected_components(graph, directed=False)[1], np.int64)
 
 
 def find_idle_buses(region: Region, evidence: Evidence, is_live: BoolArray, is_joined: BoolArray) -> BoolArray:
@@ -38,7 +38,7 @@ def find_idle_buses(region: Region, evidence: Evidence, is_live: BoolArray, is_j
     is_idle[region.layout.end_bus[paired_count:][evidence.ends["report"][paired_count:] != OPEN]] = False
     if is_joined.all() and not is_idle.all():
         return np.zeros(region.bus_count, np.bool_)
-    parts = _label_parts(region, is_joined) if is_idle.any() else np.arange(region.bus_count)
+    parts = label_parts(region, is_joined) if is_idle.any() else np.arange(region.bus_count)
     return np.asarray(np.bincount(parts, ~is_idle)[parts] == 0)
 
 
@@ -53,7 +53,7 @@ def find_impossible_openings(
     is_impossible: BoolArray = np.asarray(is_open & (reports == UNREPORTED).any(axis=1))
     if not is_impossible.any():
         return is_impossible
-    has_supply, parts = region.is_source.copy(), _label_parts(region, ~is_open)
+    has_supply, parts = region.is_source.copy(), label_parts(region, ~is_open)
     has_supply[region.layout.end_bus[paired_count:]] = True
     is_live = find_live_readings(region, readings["value"], variances)
     ages_us = np.where(np.isfinite(readings["variance"]), readings["confirmed_age_us"], 0).max(axis=1)
@@ -64,40 +64,3 @@ def find_impossible_openings(
     opening_ages_us = np.where((reports == OPEN) & (ends["gateway"] >= 0), ends["change_age_us"], 0).max(axis=1)
     newest_ages_us = live_ages_us[parts[region.layout.end_bus[:paired_count]]].reshape(-1, 2).min(axis=1)
     return np.asarray(is_impossible & (newest_ages_us + MAX_PROMPT_AGE_US < opening_ages_us))
-
-
-def find_expected_zeros(region: Region, evidence: Evidence, suspects: Int64Array, is_confirmed: BoolArray) -> BoolArray:
-    """Return the reading elements that must be zero, by the evidence of other gateways than `suspects`.
-
-    They are on a branch that these gateways show open, or whose reported opening `is_confirmed`, or at a bus that only
-    such branches could supply.
-    """
-    readings, ends, bus_count, paired_count = (
-        evidence.readings,
-        evidence.ends,
-        region.bus_count,
-        2 * region.branch_count,
-    )
-    is_witness = np.isfinite(readings["variance"]) & ~np.isin(readings["gateway"], suspects)
-    active = readings[2 * bus_count : 2 * bus_count + paired_count, 0]
-    is_unloaded = is_witness[2 * bus_count : 2 * bus_count + paired_count, 0] & (
-        active["value"] ** 2 < SIGNIFICANT_SIGMAS**2 * active["variance"]
-    )
-    is_reported = (ends["report"][:paired_count] == OPEN).reshape(-1, 2)
-    is_independent = ~np.isin(ends["gateway"][:paired_count], suspects).reshape(-1, 2)
-    is_open = (is_reported & is_independent).any(axis=1)
-    is_open |= is_reported.any(axis=1) & (is_unloaded.reshape(-1, 2).any(axis=1) | is_confirmed)
-    opening_age_us = ends["change_age_us"][:paired_count][is_open.repeat(2)].min(initial=NO_AGE_US)
-    variances = np.where(readings["age_us"] < opening_age_us, readings["variance"], np.inf)
-    is_live = find_live_readings(region, readings["value"], variances.astype(np.float64))
-    is_dead = find_idle_buses(region, evidence, is_live, ~is_open)
-    # A part with a source can stay live by itself, so one gateway's zeros do not show that it is dead.
-    parts, voltages = _label_parts(region, ~is_open), readings[:bus_count, 1]
-    has_voltage = np.isfinite(voltages["variance"])
-    pairs = np.unique(np.column_stack([parts, voltages["gateway"]])[has_voltage], axis=0)
-    is_confirmed = (np.bincount(pairs[:, 0], minlength=bus_count) > 1)[parts] & is_open.any()
-    is_dead &= is_confirmed | (np.bincount(parts, region.is_source)[parts] == 0)
-    is_expected = is_dead[region.element_bus]
-    is_open_end = np.pad(is_open.repeat(2), (0, region.end_count - paired_count))
-    is_expected[2 * bus_count :] |= np.concatenate([is_open_end, is_open_end[region.layout.current_ends]])
-    return np.asarray(is_expected)

@@ -38,7 +38,7 @@ READING_DTYPE = np.dtype(
         ("open_step_size", "<f4"),  # What the events leave of `step_size`.
         ("shift_variance", "<f4"),  # The part of `variance` that advancing the value has added.
         ("change_variance", "<f4"),  # For an event since the reading whose nature is open.
-        # For a P injection: the regulating capacity that generator statuses add to the model's. Padding in 0.3.0.
+        # For a P injection: the regulating capacity that generator statuses add to the model's.
         ("capacity_change_mw", "<f4"),
     ],
     align=True,
@@ -75,8 +75,8 @@ END_DTYPE = np.dtype(
         ("may_have_opened", "?"),  # The area's doubt or an event of `alignment` says so, and no status does.
         ("is_aligned", "?"),  # `alignment` has accounted for what its operation did to the energized buses.
         ("has_unknown_tap", "?"),
-        ("opening_verdict", "i1"),  # That of `supply_steps`. Padding in 0.3.0.
-        ("scan_age_us", "<i4"),  # Of a status that is older than its gateway's last report; else 0, as in 0.3.0.
+        ("was_distrusted", "?"),  # The area's conclusion distrusts its gateway, and has not relied on this same report.
+        ("scan_age_us", "<i4"),  # Of a status that is older than its gateway's last report; else 0.
     ],
     align=True,
 )
@@ -105,7 +105,7 @@ class Evidence(NamedTuple):
     steps: RecordArray
     """STEP_DTYPE: those within STEP_MEMORY_US. A region's evidence has none."""
     setting_changes: RecordArray = np.zeros(0, SETTING_CHANGE_DTYPE)
-    """Those that a reading may precede. A worker of 0.3.0 ignores the payload from here on, and sends none."""
+    """Those that a reading may precede."""
     frozen_gateways: RecordArray = np.zeros(0, "<i4")
     """The system's gateways that the area's own latest search suspects of a freeze."""
 

@@ -361,6 +361,9 @@ class Explainer:
         self._evidence.ends["has_unknown_tap"] = self._tables.branches["has_unknown_tap"].repeat(2)
         ends, has_dead_bus = self._tables.ends, self._tables.buses["dead_sensor_count"][:own_count].any()
         self._evidence.ends["may_have_opened"] = ends["is_doubted"] | (ends["may_be_cut"] & has_dead_bus)
+        self._evidence.ends["was_distrusted"] = ends["is_distrusted"] & (self._tables.branches["plausible"] > 0).repeat(
+            2
+        )
         # Without a conclusion, no refresh would ever withdraw a suspicion.
         frozen_gateways = np.array(self._freezes.rival_gateways if self.conclusion else [], "<i4")
         steps = verdicts.list_steps(self._tables, self._as_of_us)

@@ -12,15 +12,13 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, FloatArray, Int64Array
 from gridtwin.estimation import parameters
-from gridtwin.estimation.explanations.balances import check_balances
 from gridtwin.estimation.explanations.changes import Changes
-from gridtwin.estimation.explanations.energization import find_expected_zeros
 from gridtwin.estimation.explanations.equations import ANY_END_OPEN, ANY_POSITION, CLOSED_BRANCH
 from gridtwin.estimation.explanations.score import Assumptions, Scorer
+from gridtwin.estimation.explanations.zeros import Zeros, classify_zeros
 from gridtwin.estimation.measurements.readings import MAX_READING_PU
 from gridtwin.estimation.network.layout import CLOSED, OPEN, UNREPORTED
 from gridtwin.estimation.network.physics import MAX_MAGNITUDE_PU
-from gridtwin.estimation.network.supply_steps import CONFIRMED, CONTRADICTED
 from gridtwin.model.frame import NO_AGE_US
 
 
@@ -35,7 +33,7 @@ class Kind(IntEnum):
     SHIFT = 5  # A branch.
     IMPEDANCE = 6  # A branch, and an index into IMPEDANCE_SIGMAS.
     POSITION = 7  # A branch, and its model.
-    FAILED_GATEWAY = 8  # A gateway: its readings and statuses are wrong.
+    FAILED_GATEWAY = 8  # A gateway: its readings and statuses, or only its unproven zeros and theirs, are wrong.
     REVERSED_GATEWAY = 9  # A gateway: its powers have the opposite sign.
     WRONG_STATUSES = 10  # A gateway.
     NOISY_GATEWAY = 11  # A gateway, and an index into NOISE_FACTORS.
@@ -62,6 +60,18 @@ class Hypothesis(NamedTuple):
 
 Explanation: TypeAlias = frozenset[Hypothesis]
 KNOWN_CHANGE = Hypothesis(Kind.CHANGE, 0, 0)
+
+
+class Signatures(NamedTuple):
+    """What the gateways' own readings show about their failures."""
+
+    failed_gateways: list[int]
+    """Every explanation distrusts them."""
+    partly_failed_gateways: list[int]
+    """Those of them whose only sign of failure is an unproven outage. Their other readings stay in use."""
+    marked_gateways: list[int]
+    """Those whose readings are mostly exact zeros or exact repeats."""
+    zeros: Zeros
 
 
 def is_covered(narrow: Hypothesis, wide: Hypothesis) -> bool:
@@ -104,12 +114,11 @@ class Hypotheses:
             or (item.kind in (Kind.SENSOR, Kind.METER) and self._has_stepped[self.get_effect(item)[0]].any())
         )
         if faults not in self._changes:
-            is_trusted, end_gateways = self.has_reading.copy(), self.evidence.ends["gateway"]
-            is_end_trusted = np.ones(len(end_gateways), np.bool_)
+            is_trusted, is_end_trusted = self.has_reading.copy(), np.ones(len(self.evidence.ends), np.bool_)
             for fault in faults:
                 if fault.kind in STATUS_KINDS:
-                    is_end_trusted &= end_gateways != fault.subject
-                if fault.kind not in GATEWAY_KINDS:
+                    is_end_trusted &= ~self._find_distrusted_ends(fault)
+                if fault.kind <= Kind.FAILED_GATEWAY:
                     is_trusted.flat[self.get_effect(fault)[0]] = False
                 elif fault.kind != Kind.WRONG_STATUSES:
                     is_trusted &= self.gateways != fault.subject
@@ -117,46 +126,30 @@ class Hypotheses:
         return self._changes[faults]
 
     @cached_property
-    def _gateway_signatures(self) -> tuple[list[int], list[int]]:
+    def signatures(self) -> Signatures:
         is_present = np.isfinite(self.evidence.readings["variance"])
         gateways, names = self.gateways[is_present], ("is_zero", "is_repeated", "is_discordant")
         readings = {name: self.evidence.readings[name][is_present] for name in names}  # Whole records copy slowly.
         counts, zero_counts = np.bincount(gateways), np.bincount(gateways, readings["is_zero"])
-        # A gateway that has restarted replaces its readings one by one, so the zeros need not be complete.
-        voltages = self.evidence.readings[: self.region.bus_count, 1]
-        has_zero_voltage = np.isin(
-            np.arange(len(counts)), voltages["gateway"][voltages["is_zero"] & np.isfinite(voltages["variance"])]
-        )
-        has_failed = (zero_counts >= np.where(has_zero_voltage, parameters.MIN_ZERO_SHARE, 1.0) * counts) & (
-            zero_counts >= parameters.MIN_ZERO_COUNT
-        )
-        # One input card may have a small share of the readings.
-        contradicted = self.branch_ends["gateway"][self.branch_ends["opening_verdict"] == CONTRADICTED]
-        has_failed |= has_zero_voltage & np.isin(np.arange(len(counts)), contradicted)
+        has_failed = (zero_counts == counts) & (zero_counts >= parameters.MIN_ZERO_COUNT)
         # Where most readings repeat, the feed has no noise, and a gateway that repeats its readings is not frozen.
         is_static = np.bool_(2 * np.count_nonzero(readings["is_repeated"]) > len(gateways))
         has_repeats = np.bincount(gateways, readings["is_repeated"] & ~readings["is_zero"]) > 0
         has_failed |= (np.bincount(gateways, readings["is_discordant"]) > 0) & ~(is_static & has_repeats)
-        if (suspects := np.flatnonzero(has_failed & (zero_counts > 0))).size:
-            # The meters of a de-energized bus or an open branch may clamp to 0.
-            is_expected = self._find_expected_zeros(suspects, bool(is_static))
-            is_odd = np.where(readings["is_zero"], ~is_expected[is_present], readings["is_repeated"] & ~is_static)
-            has_failed[suspects] = np.bincount(gateways, is_odd)[suspects] > 0
+        suspects = np.flatnonzero(has_failed & (zero_counts > 0))
+        zeros = classify_zeros(self.region, self.evidence, suspects)
+        is_odd = np.where(readings["is_zero"], zeros.is_unproven[is_present], readings["is_repeated"] & ~is_static)
+        has_failed[suspects] = np.bincount(gateways, is_odd)[suspects] > 0
         is_marked = (2 * np.bincount(gateways, readings["is_zero"] | readings["is_repeated"]) > counts) & (counts > 1)
-        is_marked |= has_zero_voltage & (zero_counts > 1)
-        return np.flatnonzero(has_failed).tolist(), np.flatnonzero(is_marked).tolist()
+        partly_failed = [gateway for gateway in zeros.outage_gateways if not has_failed[gateway]]
+        failed = [*np.flatnonzero(has_failed).tolist(), *partly_failed]
+        return Signatures(failed, partly_failed, np.flatnonzero(is_marked).tolist(), zeros)
 
-    def _find_expected_zeros(self, suspects: Int64Array, is_static: bool) -> BoolArray:
-        """Return the readings that must be zero, by other evidence than the zeros and the statuses of `suspects`."""
-        readings, is_confirmed = self.evidence.readings, (self.branch_ends["opening_verdict"] == CONFIRMED).any(axis=1)
-        is_expected = find_expected_zeros(self.region, self.evidence, suspects, np.asarray(is_confirmed))[:, None]
-        is_own = np.isin(self.gateways, suspects) & np.isfinite(readings["variance"])
-        is_suspect = is_own & (readings["is_zero"] | (readings["is_repeated"] & (not is_static)))
-        # A gateway without any other reading may have restarted, so it needs another gateway as a witness.
-        if not np.isin(self.gateways[is_suspect & ~is_expected], self.gateways[is_own & ~is_suspect]).any():
-            return is_expected.repeat(2, axis=1)
-        is_balanced, is_zero = check_balances(self._scorer, self.create_assumptions(frozenset()), is_suspect)
-        return is_zero | find_expected_zeros(self.region, self.evidence, suspects, is_confirmed | is_balanced)[:, None]
+    def _find_distrusted_ends(self, hypothesis: Hypothesis) -> BoolArray:
+        is_distrusted: BoolArray = self.evidence.ends["gateway"] == hypothesis.subject
+        if hypothesis.kind == Kind.FAILED_GATEWAY and hypothesis.subject in self.signatures.partly_failed_gateways:
+            is_distrusted &= self.signatures.zeros.is_end_unproven
+        return is_distrusted
 
     @cached_property
     def evident_failures(self) -> Explanation:
@@ -165,18 +158,14 @@ class Hypotheses:
         is_impossible = values >= MAX_READING_PU
         is_impossible[:bus_count] |= values[:bus_count] > MAX_MAGNITUDE_PU
         sensors = [Hypothesis(Kind.SENSOR, row) for row in np.flatnonzero(is_impossible).tolist()]
-        return frozenset([*sensors, *(Hypothesis(Kind.FAILED_GATEWAY, item) for item in self._gateway_signatures[0])])
+        failures = (Hypothesis(Kind.FAILED_GATEWAY, gateway) for gateway in self.signatures.failed_gateways)
+        return frozenset([*sensors, *failures])
 
     def complete(self, explanation: Explanation) -> Explanation:
         """Return `explanation` with what every explanation contains."""
         if self.changes.get_variances(0).any() and all(item.kind != Kind.CHANGE for item in explanation):
             explanation |= {KNOWN_CHANGE}
         return explanation | self.evident_failures
-
-    @property
-    def marked_gateways(self) -> list[int]:
-        """The gateways whose readings are mostly exact zeros or exact repeats."""
-        return self._gateway_signatures[1]
 
     @cached_property
     def is_obsolete(self) -> BoolArray:
@@ -279,7 +268,7 @@ class Hypotheses:
 
     def has_failure_signature(self, gateway: int) -> bool:
         """Return whether the gateway's own readings discredit it, or it was silent through a change."""
-        if gateway in self.marked_gateways or gateway in self._gateway_signatures[0]:
+        if gateway in self.signatures.marked_gateways or gateway in self.signatures.failed_gateways:
             return True
         return self.is_gateway_excused(gateway) and self.has_missed_change(gateway)
 
@@ -363,6 +352,8 @@ class Hypotheses:
                 return [2 * (layout.link_start + subject) + 1], parameters.TAP_SIGMA**2
             case Kind.SHIFT:
                 return [2 * (layout.link_start + subject)], parameters.SHIFT_SIGMA_RAD**2
+            case Kind.FAILED_GATEWAY if subject in self.signatures.partly_failed_gateways:
+                return np.flatnonzero((self.gateways == subject) & self.signatures.zeros.is_unproven), np.inf
             case Kind.FAILED_GATEWAY:
                 return np.flatnonzero(self.gateways == subject), np.inf
             case Kind.NOISY_GATEWAY:
@@ -388,9 +379,10 @@ class Hypotheses:
     def get_trusted_reports(self, explanation: Explanation) -> ByteArray:
         """Return the report of each branch's two ends, without those of the gateways that `explanation` distrusts."""
         reports = self._reports
-        for kind, gateway, _ in explanation:
-            if kind in STATUS_KINDS:
-                reports = np.where(self.branch_ends["gateway"] == gateway, np.uint8(UNREPORTED), reports)
+        for hypothesis in explanation:
+            if hypothesis.kind in STATUS_KINDS:
+                is_distrusted = self._find_distrusted_ends(hypothesis)[: reports.size].reshape(-1, 2)
+                reports = np.where(is_distrusted, np.uint8(UNREPORTED), reports)
         return reports
 
     def create_assumptions(self, explanation: Explanation) -> Assumptions:

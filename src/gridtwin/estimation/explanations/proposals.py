@@ -173,11 +173,11 @@ def propose_positions(hypotheses: Hypotheses, scorer: Scorer, analysis: Analysis
 def _list_marked_gateways(hypotheses: Hypotheses, analysis: Analysis) -> list[int]:
     """Return the gateways with exact zeros or repeats next to the largest residual, which need not be their own."""
     region = hypotheses.region
-    if not hypotheses.marked_gateways:
+    if not hypotheses.signatures.marked_gateways:
         return []
     bus = region.element_bus[analysis.gains[: len(region.element_bus)].argmax() // 2]
     nearby = hypotheses.gateways[region.hop_counts[bus, region.element_bus] <= parameters.CLUSTER_HOP_COUNT]
-    return list(np.intersect1d(nearby, hypotheses.marked_gateways).tolist())[:MAX_GATEWAY_COUNT]
+    return list(np.intersect1d(nearby, hypotheses.signatures.marked_gateways).tolist())[:MAX_GATEWAY_COUNT]
 
 
 def _list_unranked_sensors(hypotheses: Hypotheses, analysis: Analysis) -> list[Hypothesis]:

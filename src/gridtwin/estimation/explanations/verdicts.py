@@ -22,7 +22,6 @@ from gridtwin.estimation.measurements.readings import (
 from gridtwin.estimation.network.layout import ACCEPTED, DISCOUNTED, OFF_SCALE, REJECTED, Tables
 from gridtwin.estimation.network.physics import MAX_MAGNITUDE_PU
 from gridtwin.estimation.network.reports import is_presumed_closed
-from gridtwin.estimation.network.supply_steps import get_opening_verdict
 from gridtwin.estimation.parameters import (
     EVENT_SPREAD_US,
     LATE_GATEWAY_AGE_US,
@@ -108,7 +107,7 @@ def write_evidence(
         record.impedance, record.tap = branch.nominal_impedance, branch.nominal_tap
         record.from_shunt, record.to_shunt = branch.from_shunt, branch.to_shunt
         record.report, record.change_age_us, record.is_late = end.report, end.change_age_us, end.silence_us > 0
-        record.is_presumed_closed, record.opening_verdict = is_presumed_closed(end), get_opening_verdict(end)
+        record.is_presumed_closed = is_presumed_closed(end)
         record.gateway = first_gateway + end.gateway if end.breaker >= 0 and not end.is_override else -1
         record.switched_flow = end.switched_flow or UNKNOWN_FLOW_SIGMAS * tables.typical_sigma
         for part in range(2):

@@ -137,14 +137,9 @@ END_DTYPE = np.dtype(
         ("switched_flow", "f4"),  # The estimated flow before that.
         ("opened_at_us", "i8"),  # 0 while it is closed.
         ("refuted_at_us", "i8"),
-        # When readings last showed it closed after a doubt, or the encoded verdict of `supply_steps`.
-        ("confirmed_at_us", "i8"),
+        ("confirmed_at_us", "i8"),  # When readings last showed it closed after a doubt.
         ("voltage_conflict_since_us", "i8"),  # Since one of its buses is live and the other reads 0; otherwise 0.
         ("closed_until_us", "i8"),  # When its status last confirmed CLOSED; 0 if that is unknown.
-        ("supply_summed_until_us", "i8"),  # The steps that began by then are part of `supply_change`.
-        ("revoked_at_us", "i8"),  # When `supply_change` became significant; otherwise 0.
-        ("opening_mismatch", "f4"),  # Of the steps at its bus that confirmed the opening, until the next steps there.
-        ("supply_change", "f4"),  # The net step of its bus's P balance since a confirmed opening of its branch.
         ("silence_us", "i4"),  # The age of its report if its gateway is silent; otherwise 0.
         ("step_size", "f4"),  # Of the latest step in an injection nearby; 0 without one.
         ("step_age_us", "i4"),
@@ -179,8 +174,7 @@ BRANCH_DTYPE = np.dtype(
         ("has_unknown_tap", "?"),  # Its position sensor has no usable report.
         ("is_tap_free", "?"),  # No conclusion has estimated that tap either, so the branch counts as relaxed.
         ("is_unconfirmed", "?"),  # Reported open, but with free flows until a reading shows that its flow has ended.
-        ("has_pending_supply_step", "?"),  # It revokes the confirmed opening unless the next readings cancel it.
-        ("may_have_reclosed", "?"),  # Only inputs that may have failed report it open; see `restorations`.
+        ("has_zero_opening", "?"),  # One gateway reports it open, and a P reading is exactly 0.
         ("is_overdue", "?"),  # Unconfirmed for so long that its positions are withheld too.
         ("may_be_bounded", "?"),  # By the area's conclusion. A tie needs that of both areas.
         ("is_bounded", "?"),  # Modelled as closed, with sigmas that cover the other `accepted` hypotheses.
