@@ -5,7 +5,6 @@ export PATH := $(BIN):$(CURDIR)/.tools/bin:$(PATH)
 # Many tests start a cluster of about ten processes, so each test process gets several cores.
 CORE_COUNT := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 TEST_JOB_COUNT ?= $(shell count=$$(($(CORE_COUNT) / 4)); echo $$((count < 2 ? 2 : count > 8 ? 8 : count)))
-KERNEL_SOURCES := $(shell grep -rlE 'compile_kernel\b|numba' src --include='*.py')
 
 .NOTPARALLEL:
 .PHONY: demo test lint format install constraints clean
@@ -13,7 +12,7 @@ KERNEL_SOURCES := $(shell grep -rlE 'compile_kernel\b|numba' src --include='*.py
 demo: install
 	$(BIN)/gridtwin demo $(DEMO_OPTIONS)
 
-test: lint .venv/kernels.stamp
+test: lint
 	bash scripts/install_test_tools.sh
 	$(BIN)/gridtwin cluster compile
 	$(BIN)/pytest --numprocesses $(TEST_JOB_COUNT) --dist loadfile -ra --durations 10 $(PYTEST_OPTIONS)
@@ -28,7 +27,7 @@ format: .venv/test.stamp
 	$(BIN)/ruff check --fix
 	$(BIN)/ruff format
 
-install: .venv/install.stamp .venv/kernels.stamp
+install: .venv/install.stamp
 
 # Pins the versions that are installed in .venv.
 constraints: .venv/test.stamp
@@ -50,8 +49,3 @@ $(BIN)/pip:
 	@echo "Installing gridtwin and its test dependencies into .venv"
 	$(BIN)/pip install --quiet --constraint constraints.txt --editable '.[test]'
 	@touch $@ .venv/install.stamp
-
-# Numba's cache does not notice that a kernel's callee in another file has changed.
-.venv/kernels.stamp: $(KERNEL_SOURCES) | $(BIN)/pip
-	@find src \( -name '*.nbi' -o -name '*.nbc' -o -name kernels.stamp \) -delete
-	@touch $@

@@ -1,6 +1,7 @@
 """Validated reading and crash-safe writing of small files."""
 
 import os
+import tempfile
 import tomllib
 from pathlib import Path
 from typing import TypeVar
@@ -36,6 +37,16 @@ def read_toml(
         raise InvalidInputError(f"{path} is nested too deeply") from error
     except (ValueError, msgspec.ValidationError) as error:
         raise InvalidInputError(f"{path}: {error}") from error
+
+
+def get_temporary_directory() -> Path:
+    """Return a directory that only this user can write, shared by all of the user's gridtwin processes."""
+    directory = Path(tempfile.gettempdir()) / f"gridtwin-{os.getuid()}"
+    directory.mkdir(mode=0o700, exist_ok=True)
+    status = directory.lstat()
+    if status.st_uid != os.getuid() or status.st_mode & 0o022:
+        raise InvalidInputError(f"{directory} is writable by another user; remove it or set TMPDIR")
+    return directory
 
 
 def sync_directory(directory: Path) -> None:

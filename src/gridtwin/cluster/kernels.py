@@ -3,11 +3,12 @@
 As a script, `python -m gridtwin.cluster.kernels PACKAGE` compiles the kernels of one package.
 """
 
+import contextlib
 import fcntl
 import hashlib
 import importlib
 import importlib.metadata
-import shutil
+import os
 import subprocess
 import sys
 import time
@@ -15,17 +16,12 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 from pathlib import Path
 
+from gridtwin.kernel_cache import PACKAGE_DIRECTORY, get_write_directory, list_damaged_entries, list_read_directories
 from gridtwin.runtime.launcher import bind_to_parent, get_module_command
-from gridtwin.runtime.process import (
-    PACKAGE_DIRECTORY,
-    configure_environment,
-    get_core_count,
-    get_kernel_cache_directory,
-)
+from gridtwin.runtime.process import configure_environment, get_core_count
 
 PROGRESS_INTERVAL_S = 10.0
 MAX_COMPILER_COUNT = 8
-STAMP_NAME = "kernels.stamp"
 COMPILATION_MESSAGE = "Compiling numerical kernels (up to two minutes, only after an installation or upgrade)"
 
 ProgressCallback = Callable[[str], None]
@@ -41,43 +37,43 @@ def compile_kernels(report_progress: ProgressCallback = ignore_progress) -> bool
     Returns whether all succeeded.
     """
     configure_environment()
-    cache_directory = get_kernel_cache_directory()
+    cache_directory = get_write_directory()
     cache_directory.mkdir(parents=True, exist_ok=True)
-    fingerprint = _compute_fingerprint()
-    with (cache_directory / STAMP_NAME).open("a+") as stamp_file:
+    stamp_name, fingerprint = f"{_hash_value(PACKAGE_DIRECTORY)[:16]}.stamp", _compute_fingerprint()
+    with (cache_directory / stamp_name).open("a") as stamp_file:
         fcntl.flock(stamp_file, fcntl.LOCK_EX)
-        stamp_file.seek(0)
-        if stamp_file.read() != fingerprint:
-            if not _copy_package_cache(cache_directory, fingerprint):
-                report_progress(COMPILATION_MESSAGE)
-                packages = sorted(path.parent.name for path in PACKAGE_DIRECTORY.glob("*/warmup.py"))
-                if not compile_packages(packages, report_progress):
-                    return False
-            stamp_file.truncate(0)
-            stamp_file.write(fingerprint)
-    return True
-
-
-def _copy_package_cache(cache_directory: Path, fingerprint: str) -> bool:
-    """Return whether the package's own cache is current and has been copied. Numba uses no cache that is read-only."""
-    try:
-        if (PACKAGE_DIRECTORY / "__pycache__" / STAMP_NAME).read_text() != fingerprint:
+        if any(_is_complete(directory / stamp_name, fingerprint) for directory in list_read_directories()):
+            return True
+        stamp_file.truncate(0)
+        for path in list_damaged_entries(cache_directory):
+            path.unlink(missing_ok=True)
+        report_progress(COMPILATION_MESSAGE)
+        packages = sorted(path.parent.name for path in PACKAGE_DIRECTORY.glob("*/warmup.py"))
+        if not compile_packages(packages, report_progress):
             return False
-        from numba.core.caching import UserProvidedCacheLocator
-
-        for path in PACKAGE_DIRECTORY.rglob("__pycache__/*.nb[ic]"):
-            # Only the directory of the source file counts.
-            directory = cache_directory / UserProvidedCacheLocator.get_suitable_cache_subpath(str(path.parent))
-            directory.mkdir(exist_ok=True)
-            shutil.copyfile(path, directory / path.name)
-    except (OSError, ImportError):
-        return False
+        stamp_file.write(fingerprint)
     return True
+
+
+def _is_complete(stamp_path: Path, fingerprint: str) -> bool:
+    with contextlib.suppress(OSError):
+        return stamp_path.read_bytes() == fingerprint.encode() and not list_damaged_entries(stamp_path.parent)
+    return False
 
 
 def _compute_fingerprint() -> str:
-    sources = [(str(path), path.stat().st_mtime_ns) for path in sorted(PACKAGE_DIRECTORY.rglob("*.py"))]
-    return hashlib.sha256(repr((sys.version, importlib.metadata.version("numba"), sources)).encode()).hexdigest()
+    """Cover the inputs of every kernel's digest, without importing a kernel."""
+    from llvmlite import binding
+
+    sources = [(path, path.stat().st_mtime_ns) for path in sorted(PACKAGE_DIRECTORY.rglob("*.py"))]
+    versions = [sys.version, *map(importlib.metadata.version, ("llvmlite", "numba", "numpy"))]
+    processor = (binding.get_host_cpu_name(), binding.get_host_cpu_features().flatten())
+    settings = [os.environ.get(name) for name in ("NUMBA_CPU_NAME", "NUMBA_CPU_FEATURES", "NUMBA_ENABLE_AVX")]
+    return _hash_value((sources, versions, processor, settings))
+
+
+def _hash_value(value: object) -> str:
+    return hashlib.sha256(repr(value).encode()).hexdigest()
 
 
 def get_compiler_count() -> int:

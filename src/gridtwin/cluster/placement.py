@@ -11,10 +11,10 @@ from typing import NamedTuple
 
 from gridtwin.cluster.layout import ETCD_MEMBER_COUNT, Layout
 from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.files import get_temporary_directory
 from gridtwin.model.files import decode_text, read_file
 from gridtwin.runtime.config import REPLICA_COUNT, NodeConfig, Role, normalize_domain
 from gridtwin.runtime.config_file import validate_host
-from gridtwin.runtime.process import get_temporary_directory
 from gridtwin.runtime.security import is_loopback
 
 PORTS_PER_NODE = 4

@@ -7,9 +7,7 @@ from typing import Any, TypeAlias, cast, get_args, get_origin
 import numba
 import numpy as np
 
-from gridtwin.jit import Function, stamp_cache
-
-_HASHED_PREFIXES = ("estimation", "model.frame", "model.state")
+from gridtwin.jit import Function, create_cached_kernel, record_options
 
 Signatures: TypeAlias = dict[Any, tuple[Any, ...]]
 """The argument types of each Numba dispatcher."""
@@ -39,8 +37,7 @@ def record_signatures(run: Callable[[], None]) -> Signatures:
 
 def _compile_cached(function: Function, **options: bool) -> Function:
     """Compile `function` for the argument types of its first call, which every later call must repeat."""
-    kernel = numba.njit(cache=True, nogil=True, error_model="numpy", no_cfunc_wrapper=True, **options)(function)
-    stamp_cache(kernel, _HASHED_PREFIXES)
+    kernel = create_cached_kernel(function, no_cfunc_wrapper=True, **options)
 
     target: Callable[..., Any]
 
@@ -63,6 +60,10 @@ def _compile_cached(function: Function, **options: bool) -> Function:
     return cast(Function, call_kernel)
 
 
+def _register_helper(function: Function, **options: bool) -> Function:
+    return cast(Function, numba.extending.register_jitable(**record_options(function, **options))(function))
+
+
 def compile_allocating(function: Function) -> Function:
     """Compile a kernel that Python calls, and that creates or returns arrays."""
     return _compile_cached(function)
@@ -75,17 +76,17 @@ def compile_entry(function: Function) -> Function:
 
 def compile_allocating_helper(function: Function) -> Function:
     """Compile a function that creates arrays, and that only allocating kernels call."""
-    return cast(Function, numba.extending.register_jitable(error_model="numpy")(function))
+    return _register_helper(function)
 
 
 def compile_helper(function: Function) -> Function:
     """Compile a function that creates no array and that only kernels call."""
-    return cast(Function, numba.extending.register_jitable(error_model="numpy", _nrt=False)(function))
+    return _register_helper(function, _nrt=False)
 
 
 def compile_inline(function: Function) -> Function:
     """Like `compile_helper`, for a short function in an inner loop."""
-    return cast(Function, numba.extending.register_jitable(error_model="numpy", _nrt=False, forceinline=True)(function))
+    return _register_helper(function, _nrt=False, forceinline=True)
 
 
 widen_integer = cast(Callable[[Any], int], np.int64)

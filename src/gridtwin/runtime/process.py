@@ -7,13 +7,9 @@ import gc
 import math
 import os
 import resource
-import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from gridtwin.errors import InvalidInputError
-
-PACKAGE_DIRECTORY = Path(__file__).parents[1]
 THREAD_COUNT_VARIABLES = ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS", "NUMBA_NUM_THREADS")
 AVX512_FLAGS = frozenset({"avx512f", "avx512cd", "avx512bw", "avx512dq", "avx512vl"})
 """What OpenBLAS's SkylakeX kernels need."""
@@ -32,14 +28,12 @@ CLOCK_OFFSET_VARIABLE = "GRIDTWIN_FAULT_CLOCK_OFFSET_S"
 
 
 def configure_environment() -> None:
-    """Make BLAS single-threaded and the kernel cache writable. Call this before importing NumPy or Numba."""
+    """Make BLAS single-threaded. Call this before importing NumPy or Numba."""
     for variable in THREAD_COUNT_VARIABLES:
         os.environ.setdefault(variable, "1")
     # OpenBLAS selects by model number, which hypervisors hide, and then runs the merges at half the speed.
     if AVX512_FLAGS.issubset(_read_processor_flags()):
         os.environ.setdefault("OPENBLAS_CORETYPE", "SkylakeX")
-    if "NUMBA_CACHE_DIR" not in os.environ and not os.access(PACKAGE_DIRECTORY, os.W_OK):
-        os.environ["NUMBA_CACHE_DIR"] = str(_select_writable_cache_directory())
 
 
 def raise_open_file_limit() -> int:
@@ -131,30 +125,7 @@ def get_core_count() -> int:
     return core_count
 
 
-def get_temporary_directory() -> Path:
-    """Return a directory that only this user can write, shared by all of the user's gridtwin processes."""
-    directory = Path(tempfile.gettempdir()) / f"gridtwin-{os.getuid()}"
-    directory.mkdir(mode=0o700, exist_ok=True)
-    status = directory.lstat()
-    if status.st_uid != os.getuid() or status.st_mode & 0o022:
-        raise InvalidInputError(f"{directory} is writable by another user; remove it or set TMPDIR")
-    return directory
-
-
-def get_kernel_cache_directory() -> Path:
-    return Path(os.environ.get("NUMBA_CACHE_DIR") or PACKAGE_DIRECTORY / "__pycache__")
-
-
 def _read_processor_flags() -> list[str]:
     with contextlib.suppress(OSError), Path("/proc/cpuinfo").open() as file:
         return next((line.split() for line in file if line.startswith("flags")), [])
     return []
-
-
-def _select_writable_cache_directory() -> Path:
-    with contextlib.suppress(OSError, RuntimeError):
-        directory = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "gridtwin"
-        directory.mkdir(parents=True, exist_ok=True)
-        if os.access(directory, os.W_OK):
-            return directory
-    return get_temporary_directory() / "kernels"

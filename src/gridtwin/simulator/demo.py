@@ -22,10 +22,11 @@ from gridtwin.cluster.kernels import ProgressCallback
 from gridtwin.cluster.layout import choose_layout
 from gridtwin.cluster.supervisor import MAX_STARTUP_CRASH_COUNT, READY_TIMEOUT_S, Supervisor
 from gridtwin.errors import GridtwinError, InvalidInputError, NotFoundError, UnavailableError
+from gridtwin.files import get_temporary_directory
 from gridtwin.model.state import Label
 from gridtwin.runtime.config import EstimationConfig, IngestConfig, LogConfig
 from gridtwin.runtime.launcher import bind_to_parent, get_module_command
-from gridtwin.runtime.process import get_core_count, get_temporary_directory
+from gridtwin.runtime.process import get_core_count
 from gridtwin.runtime.profile import load_profile
 from gridtwin.simulator.preparation import load_scenario_system
 from gridtwin.simulator.scenario import load_scenario
