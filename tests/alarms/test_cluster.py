@@ -87,5 +87,6 @@ async def test_alarms_survive_failover_a_restart_of_every_node_and_a_lost_metada
             return result.stdout
 
         assert "acknowledged by operator" in await run_command("list")
-        assert "closed" in await run_command("shelve", str(returned.id), "--minutes", "0")
+        assert "returned" in await run_command("shelve", str(returned.id), "--minutes", "0")
+        assert "closed" in await run_command("acknowledge", str(returned.id), "--revision", str(2**62))
         assert json.loads(await run_command("history", "--json", "--limit", "1"))["id"] == returned.id

@@ -4,6 +4,7 @@ import dataclasses
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from gridtwin.alarms.elements import describe_elements
 from gridtwin.alarms.rules import AreaTelemetry
@@ -302,12 +303,51 @@ def test_a_breaker_keeps_its_alarm_when_its_first_status_sensor_gets_another_id(
     assert raise_conflict(0).key == raised.key
 
 
+def move_first_breaker(elements):
+    elements["breaker"].branch_ends[0], elements["breaker"].keys[0] = (10**6, 0), "1000000/0"
+
+
+def test_an_ended_alarm_does_not_pass_to_another_breaker_over_two_model_changes(grid):
+    """Y214: the first change removes the breaker, and the second gives its sensor's ID to another."""
+    grid.state.breakers["flags"][0] = ValueFlag.CONFLICT
+    (listed,) = grid.advance(5)
+    grid.state.breakers["flags"][0] = 0
+    for breaker_id in ("another sensor", listed.element_id):
+        model = describe_model(grid.system)
+        model.breakers.id[0] = breaker_id
+        elements = describe_elements(grid.system, model)
+        move_first_breaker(elements)
+        grid.tracker = ConditionTracker(grid.system, elements, [listed])
+        (listed,) = grid.advance(1)
+    grid.state.breakers["flags"][0] = ValueFlag.CONFLICT
+    (raised,) = grid.advance(5)
+    assert (listed.element_id, raised.key == listed.key) == (-1, False)
+
+
+def test_a_breaker_alarm_of_an_earlier_release_keeps_its_key_and_gets_its_branch_end(grid):
+    grid.state.breakers["flags"][0] = ValueFlag.CONFLICT
+    (raised,) = grid.advance(5)
+    stored = replace(raised, key=f"breaker_conflict/{raised.element_id}", branch_end=None)
+    successor = Grid(grid.system, [stored])
+    successor.state.breakers["flags"][0] = ValueFlag.CONFLICT
+    assert successor.advance(10) == [replace(stored, branch_end=raised.branch_end)]
+
+
+def test_an_earlier_occurrence_follows_its_element_and_does_not_end_the_recurrence(grid):
+    grid.set_loading(109)
+    (active,) = grid.advance(2)
+    earlier = replace(active, key=f"{active.key}/earlier", name="Old name", ended_at=active.started_at)
+    successor = Grid(grid.system, [active, earlier])
+    successor.set_loading(109)
+    assert successor.advance(10) == [replace(earlier, name=active.name)]
+
+
 def test_an_alarm_does_not_follow_its_sensor_to_another_breaker(grid):
     """The first breaker is replaced by one on another branch, which gets its status sensor."""
     grid.state.breakers["flags"][0] = ValueFlag.CONFLICT
     (raised,) = grid.advance(5)
     elements = describe_elements(grid.system, describe_model(grid.system))
-    elements["breaker"].branch_ends[0] = ("another branch", 0)
+    move_first_breaker(elements)
     previous, grid.tracker = grid.tracker, ConditionTracker(grid.system, elements, [raised])
     grid.tracker.inherit_timers(previous)
     changed = grid.advance(5)

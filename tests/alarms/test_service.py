@@ -83,7 +83,7 @@ async def cluster(config_path, tmp_path, monkeypatch):
     # The choice of samples must not depend on the machine's load.
     settings = {"TAKEOVER_TIMEOUT_S": 0, "MIN_CATCH_UP_SPEED": 0, "MAX_DENSE_LAG_S": 600, "MAX_BATCH_DURATION_S": 600}
     for name, value in settings.items():
-        monkeypatch.setattr(service_module, name, value, raising=False)
+        monkeypatch.setattr(service_module, name, value)
     async with AlarmCluster(config_path, tmp_path) as cluster:
         yield cluster
 
@@ -108,9 +108,32 @@ async def test_catch_up_commits_many_samples_at_once_and_keeps_each_occurrence(c
         await cluster.publish_loading(loading_percent, duration_s)
     keys, swap = [], cluster.links[1].compare_and_swap
     cluster.links[1].compare_and_swap = lambda key, *arguments: keys.append(key) or swap(key, *arguments)
-    (alarm,) = await cluster.evaluate_versions(1)
+    alarms = await cluster.evaluate_versions(1)
     assert keys.count(HEAD_KEY) <= 4
-    assert (alarm.state, alarm.priority, alarm.occurrence_count) == ("returned", "medium", 2)
+    assert [(alarm.state, alarm.priority) for alarm in alarms] == [("returned", "high"), ("returned", "medium")]
+    assert cluster.services[1].alarms.store.table.gaps == []
+
+
+async def test_sparse_catch_up_records_the_time_in_which_it_may_have_missed_an_alarm(cluster, monkeypatch):
+    """Y214"""
+    await cluster.publish_loading(50, 1)
+    await cluster.evaluate_versions(0)
+    await cluster.publish_loading(50, 20)
+    violated_at_us = cluster.time_us
+    await cluster.publish_loading(141, 2)
+    await cluster.publish_loading(50, 20)
+
+    async def skip_to_head(head, _):
+        return head
+
+    monkeypatch.setattr(cluster.services[1].alarms, "_choose_version", skip_to_head)
+    assert await cluster.evaluate_versions(1) == []
+    async with cluster.serve_commands() as client:
+        listing = await client.list_alarms()
+        (gap,) = listing.gaps
+        assert (parse_time(gap.start), gap.max_interval_s) == (violated_at_us - 20_000_000, 42)
+        assert (await client.list_alarms(after=listing.revision)).gaps == []
+        assert (await client.list_alarms(after=listing.revision - 1)).gaps == [gap]
 
 
 async def test_sparse_catch_up_does_not_end_an_alarm_that_was_never_normal_for_long(cluster, monkeypatch):
@@ -123,8 +146,9 @@ async def test_sparse_catch_up_does_not_end_an_alarm_that_was_never_normal_for_l
     await cluster.stop_node(0)
     await cluster.start_node(0)
     monkeypatch.setattr(service_module, "MAX_DENSE_LAG_S", 10)
-    monkeypatch.setattr(service_module, "CATCH_UP_TIME_CONSTANT_S", 0.1, raising=False)
+    monkeypatch.setattr(service_module, "CATCH_UP_TIME_CONSTANT_S", 0.1)
     assert [(alarm.id, alarm.ended_at) for alarm in await cluster.evaluate_versions(0)] == [(raised.id, None)]
+    assert cluster.services[0].alarms.store.table.gaps
 
 
 async def test_alarm_ends_although_each_slow_version_is_evaluated_by_another_node(cluster):

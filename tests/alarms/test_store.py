@@ -1,6 +1,7 @@
 """The states of an alarm, and the list's replication between nodes."""
 
 import asyncio
+import itertools
 from functools import partial
 
 import pytest
@@ -12,7 +13,7 @@ from gridtwin.alarms.table import PAGE_ALARM_COUNT, AlarmTable
 from gridtwin.errors import UnavailableError
 from gridtwin.log.blobs import BlobRef
 from gridtwin.model.times import format_time, get_system_time_us
-from gridtwin.protocol.alarms import AlarmCommand, Condition, ShelveCommand
+from gridtwin.protocol.alarms import AlarmCommand, AlarmValue, Condition, ShelveCommand
 from tests.versions.test_answers import create_metadata
 
 NOW_US = 10**15
@@ -96,9 +97,44 @@ async def test_acknowledgement_never_covers_what_the_operator_has_not_seen(creat
     escalated = await node.observe(create_condition(priority="high"))
     assert await node.acknowledge(raised) == []
     await node.observe(replace(ENDED, priority="high"))
-    _, recurrence = await node.observe(create_condition())
+    _, recurrence = await node.observe(create_condition(priority="high"))
     assert await node.acknowledge(escalated) == []
     assert (await node.list_states(), recurrence.occurrence_count) == (["unacknowledged"], 2)
+
+
+def create_overload(loading_percent, **fields):
+    worst = AlarmValue(loading_percent, 1.0, "observed", 1, format_time(NOW_US), 100.0)
+    return create_condition(priority="high" if loading_percent >= 120 else "medium", worst=worst, **fields)
+
+
+@pytest.mark.parametrize("is_shelved", [False, True])
+@pytest.mark.parametrize("loadings_percent", list(itertools.permutations([105, 115, 130, 150], 3)))
+async def test_the_worst_occurrence_stays_listed_until_it_is_acknowledged(create_node, loadings_percent, is_shelved):
+    """U202"""
+    node = create_node()
+    for index, loading_percent in enumerate([*loadings_percent, 101]):
+        *_, raised = await node.observe(create_overload(loading_percent))
+        if is_shelved and index == 0:
+            await node.shelve(raised, 60)
+        await node.observe(create_overload(loading_percent, ended_at=ENDED.ended_at))
+    await node.commit_alarms(lambda table: table.plan_expiry(NOW_US + 60 * 10**6))
+    listed = sorted((await create_node().refresh_table()).open.values(), key=lambda alarm: alarm.id)
+    expected = [("high", max(loadings_percent), "returned"), ("medium", 101, "returned")]
+    assert [(alarm.priority, alarm.worst.value, alarm.state) for alarm in listed] == expected
+    assert sum(alarm.occurrence_count for alarm in listed) == 4
+    await node.acknowledge(sorted(listed, key=lambda alarm: -alarm.revision))
+    assert await node.list_states() == []
+
+
+@pytest.mark.parametrize(("is_acknowledged", "expected"), [(False, ["returned"]), (True, [])])
+async def test_the_shelf_does_not_replace_an_acknowledgement(create_node, is_acknowledged, expected):
+    node = create_node()
+    alarms = await node.observe(create_condition())
+    (alarm,) = await node.acknowledge(alarms) if is_acknowledged else alarms
+    await node.shelve(alarm, 60)
+    (ended,) = await node.observe(ENDED)
+    await node.shelve(ended, 0)
+    assert await node.list_states() == expected
 
 
 async def test_shelf_covers_recurrences_until_it_expires_but_not_an_escalation(create_node):

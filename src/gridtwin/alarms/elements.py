@@ -19,8 +19,8 @@ class Elements:
     names: Sequence[str]
     areas: IndexArray
     buses: IndexArray | None = None
-    branch_ends: Sequence[tuple[int | str, int]] = ()
-    """Of breakers: (branch key, side). Their `keys` change with their first status sensor."""
+    branch_ends: Sequence[tuple[int, int]] = ()
+    """Of breakers: (branch key, side). Their `ids` change with their first status sensor."""
 
 
 def describe_elements(system: System, model: GridModel) -> dict[str, Elements]:
@@ -34,13 +34,12 @@ def describe_elements(system: System, model: GridModel) -> dict[str, Elements]:
 
     branch_keys = [model.branches.key[row] for row in breakers.branch_index.tolist()]
     branch_ends = list(zip(branch_keys, breakers.side.tolist(), strict=True))
+    end_keys = [f"{branch_key}/{side}" for branch_key, side in branch_ends]
     gateway_ids, areas = model.gateway_ids, range(area_count)
     return {
         "bus": locate("bus", model.buses.id, model.buses.id, np.arange(len(bus_areas), dtype=np.int32)),
         "branch": locate("branch", model.branches.key, model.branches.id, branches.from_bus_index),
-        "breaker": replace(
-            locate("breaker", model.breakers.id, model.breakers.id, breaker_buses), branch_ends=branch_ends
-        ),
+        "breaker": replace(locate("breaker", end_keys, model.breakers.id, breaker_buses), branch_ends=branch_ends),
         "gateway": Elements(gateway_ids, gateway_ids, gateway_ids, get_gateway_areas(system)),
         "area": Elements(areas, areas, [f"Area {area}" for area in areas], np.array(areas, np.int32)),
     }

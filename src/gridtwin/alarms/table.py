@@ -12,9 +12,20 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from gridtwin.model.times import format_time, parse_time
-from gridtwin.protocol.alarms import Alarm, AlarmCommand, AlarmState, Condition, Priority, ShelveCommand
+from gridtwin.protocol.alarms import (
+    EARLIER_KEY_SUFFIX,
+    Alarm,
+    AlarmCommand,
+    AlarmState,
+    Condition,
+    EvaluationGap,
+    Priority,
+    ShelveCommand,
+)
 
 PAGE_ALARM_COUNT = 500
+MAX_GAP_COUNT = 100
+GAP_MERGE_INTERVAL_US = 10_000_000
 PRIORITY_RANKS = {priority: rank for rank, priority in enumerate(get_args(Priority))}
 
 
@@ -22,6 +33,7 @@ class Change(msgspec.Struct):
     alarms: list[Alarm] = []
     is_page_archived: bool = False
     """The oldest PAGE_ALARM_COUNT closed alarms have been stored as the next page of the history."""
+    gaps: list[EvaluationGap] = []
 
 
 class Checkpoint(msgspec.Struct, kw_only=True):
@@ -32,6 +44,7 @@ class Checkpoint(msgspec.Struct, kw_only=True):
     """The changes up to this revision can no longer be listed."""
     open: list[Alarm] = []
     closed: list[Alarm] = []
+    gaps: list[EvaluationGap] = []
 
 
 class AlarmTable:
@@ -42,6 +55,7 @@ class AlarmTable:
         self.page_count = checkpoint.page_count
         self.open = {alarm.id: alarm for alarm in checkpoint.open}
         self.closed = list(checkpoint.closed)
+        self.gaps = list(checkpoint.gaps)
         self._last_id = checkpoint.last_id
         self._archived_revision = checkpoint.archived_revision
         self._ids = {alarm.key: alarm.id for alarm in checkpoint.open}
@@ -57,6 +71,7 @@ class AlarmTable:
             archived_revision=self._archived_revision,
             open=list(self.open.values()),
             closed=list(self.closed),
+            gaps=list(self.gaps),
         )
 
     def apply_change(self, change: Change) -> None:
@@ -65,6 +80,8 @@ class AlarmTable:
             self._archived_revision = self.closed[PAGE_ALARM_COUNT - 1].revision
             self.page_count += 1
             del self.closed[:PAGE_ALARM_COUNT]
+        for gap in change.gaps:
+            self._record_gap(gap)
         for alarm in change.alarms:
             self._last_id = max(self._last_id, alarm.id)
             self.open.pop(alarm.id, None)
@@ -74,6 +91,12 @@ class AlarmTable:
                 self.closed.append(alarm)
             else:
                 self.open[alarm.id], self._ids[alarm.key] = alarm, alarm.id
+
+    def _record_gap(self, gap: EvaluationGap) -> None:
+        if self.gaps and 0 <= parse_time(gap.start) - parse_time(self.gaps[-1].end) <= GAP_MERGE_INTERVAL_US:
+            last = self.gaps.pop()
+            gap = EvaluationGap(last.start, gap.end, max(last.max_interval_s, gap.max_interval_s))
+        self.gaps = [*self.gaps, replace(gap, revision=self.revision)][-MAX_GAP_COUNT:]
 
     def list_changed(self, after_revision: int) -> list[Alarm] | None:
         """Return the alarms that changed after `after_revision`, or None if they are not known."""
@@ -86,10 +109,11 @@ class AlarmTable:
         ]
 
     def plan_conditions(self, conditions: Iterable[Condition]) -> list[Alarm]:
-        """`conditions` have distinct keys."""
+        """`conditions` have distinct keys. An alarm that is listed twice takes its last state."""
         alarms, revision, ids = [], self.revision + 1, itertools.count(self._last_id + 1)
-        for condition in conditions:
-            previous, fields = self.open.get(self._ids.get(condition.key, 0)), asdict(condition)
+        # A renamed earlier occurrence comes first, because a recurrence may then close it.
+        for condition in sorted(conditions, key=lambda item: not item.key.endswith(EARLIER_KEY_SUFFIX)):
+            previous, fields = self._find_open(condition.key), asdict(condition)
             if previous is not None and previous.ended_at is None:
                 if PRIORITY_RANKS[condition.priority] < PRIORITY_RANKS[previous.priority]:
                     fields |= self._get_annunciation()
@@ -98,15 +122,35 @@ class AlarmTable:
                 fields |= {"annunciated_revision": revision, "raised_revision": revision}
                 alarm = Alarm(**fields, id=next(ids), state="unacknowledged", revision=0)
                 if previous is not None:
-                    alarms.append(replace(previous, state="closed", revision=revision))
                     shelf = {name: getattr(previous, name) for name in _NO_SHELF}
                     if previous.state == "shelved" and self._is_within_shelved_priority(previous, condition):
                         alarm = replace(alarm, **shelf)
-                    alarm = replace(alarm, occurrence_count=previous.occurrence_count + 1)
+                    if self._must_stay_listed(previous, condition):
+                        alarms += self._plan_earlier_occurrence(previous)
+                    else:
+                        alarms.append(replace(previous, state="closed", revision=revision))
+                        alarm = replace(alarm, occurrence_count=previous.occurrence_count + 1)
                 alarms.append(self._revise(alarm))
             elif previous is not None:
-                alarms.append(self._revise(previous, **{name: fields[name] for name in ("element_id", "name", "area")}))
+                alarms.append(self._revise(previous, **{name: fields[name] for name in _ELEMENT_FIELDS}))
         return alarms
+
+    def _find_open(self, key: str) -> Alarm | None:
+        return self.open.get(self._ids.get(key, 0))
+
+    def _must_stay_listed(self, ended: Alarm, recurrence: Condition) -> bool:
+        """Return whether `ended` is unacknowledged, and more severe than all that would stay listed for its key."""
+        others = filter(None, (recurrence, self._find_open(ended.key + EARLIER_KEY_SUFFIX)))
+        return ended.acknowledged_by is None and _rank_severity(ended) > max(map(_rank_severity, others))
+
+    def _plan_earlier_occurrence(self, ended: Alarm) -> list[Alarm]:
+        """Move `ended` to the key of earlier occurrences, where it replaces a milder one."""
+        key = ended.key + EARLIER_KEY_SUFFIX
+        if (milder := self._find_open(key)) is None:
+            return [self._revise(ended, key=key)]
+        occurrence_count = ended.occurrence_count + milder.occurrence_count
+        closed = replace(milder, state="closed", revision=self.revision + 1)
+        return [closed, self._revise(ended, key=key, occurrence_count=occurrence_count)]
 
     def plan_acknowledgement(self, command: AlarmCommand, name: str, now_us: int) -> list[Alarm]:
         time = format_time(now_us)
@@ -155,7 +199,7 @@ class AlarmTable:
         return (alarm for alarm in self._select_open(command) if alarm.is_seen_at(command.revision))
 
     def _unshelve(self, alarm: Alarm) -> Alarm:
-        if alarm.ended_at is not None:
+        if alarm.ended_at is not None and alarm.acknowledged_by is not None:
             return replace(alarm, state="closed", revision=self.revision + 1)
         return self._revise(alarm, **self._get_annunciation())
 
@@ -179,7 +223,13 @@ class AlarmTable:
             self._shelf_ends_us.pop(alarm.id, None)
 
 
+_ELEMENT_FIELDS = ("element_id", "name", "area", "branch_end")
 _NO_SHELF = dict.fromkeys(("shelved_by", "shelved_until", "shelf_reason", "shelf_command_hash"))
+
+
+def _rank_severity(condition: Condition) -> tuple[int, float]:
+    worst = condition.worst
+    return -PRIORITY_RANKS[condition.priority], abs(worst.value - worst.limit) if worst else 0.0
 
 
 def _hash_command(command: ShelveCommand, name: str) -> str:

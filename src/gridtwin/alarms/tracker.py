@@ -1,6 +1,6 @@
 """Turns a sequence of versions into the changes of alarm conditions. Work in Python is per change, not per element."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any, cast
 
 import numpy as np
@@ -21,7 +21,7 @@ from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.state import Label, State
 from gridtwin.model.system import System
 from gridtwin.model.times import format_time
-from gridtwin.protocol.alarms import AlarmKind, AlarmValue, Condition
+from gridtwin.protocol.alarms import EARLIER_KEY_SUFFIX, AlarmKind, AlarmValue, Condition
 
 REMOVED_ELEMENT_ID = -1
 
@@ -38,51 +38,40 @@ class _KindTracker:
         self._is_active = np.zeros(len(elements.keys), np.bool_)
         self._is_marked_unknown = np.zeros(len(elements.keys), np.bool_)
         self._worst = np.full(len(elements.keys), np.nan)
-        self._breaker_keys: dict[int, str] = {}
-        """The key of each breaker's listed condition, by row. It may contain an earlier ID."""
-        self._adopted_keys: set[str] = set()
-        """Of all listed conditions of breakers, also of removed ones. Reusing a key would inherit its shelving."""
+        self._listed_keys: dict[int, str] = {}
+        """By row, the key of a listed condition. That of a breaker has its ID if a release before 0.5.0 raised it."""
 
-    def _match_breakers(
-        self, conditions: Sequence[Condition], successor_rows: Mapping[int | str, int | None]
-    ) -> dict[str, int]:
-        """Return the row of each condition's key. No two conditions get the same row."""
-        rows = {element_id: row for row, element_id in enumerate(self.elements.ids)} | dict(successor_rows)
-        self._adopted_keys = {condition.key for condition in conditions}
-        for condition in sorted(
-            conditions, key=lambda item: (item.element_id not in successor_rows, bool(item.ended_at))
-        ):
-            if (row := rows.get(condition.element_id)) is not None:
-                self._breaker_keys.setdefault(row, condition.key)
-        return {key: row for row, key in self._breaker_keys.items()}
+    def _match_conditions(self, conditions: Sequence[Condition]) -> list[int | None]:
+        """Return the row of each condition's element, or None if the model lacks it."""
+        elements = self.elements
+        if not elements.branch_ends:
+            rows = {f"{self.kind}/{key}": row for row, key in enumerate(elements.keys)}
+            return [rows.get(condition.key.removesuffix(EARLIER_KEY_SUFFIX)) for condition in conditions]
+        end_rows = {end: row for row, end in enumerate(elements.branch_ends)}
+        id_rows = {element_id: row for row, element_id in enumerate(elements.ids)}
+        return [
+            id_rows.get(condition.element_id) if condition.branch_end is None else end_rows.get(condition.branch_end)
+            for condition in conditions
+        ]
 
-    def _choose_key(self, row: int) -> str:
-        if row in self._breaker_keys:
-            return self._breaker_keys[row]
-        key = f"{self.kind}/{self.elements.keys[row]}"
-        while key in self._adopted_keys:  # Another breaker had this ID when its condition was raised.
-            key += f"/{row}"
-        return key
-
-    def adopt_conditions(
-        self, conditions: Sequence[Condition], as_of_us: int, successor_rows: Mapping[int | str, int | None]
-    ) -> Iterator[Condition]:
+    def adopt_conditions(self, conditions: Sequence[Condition], as_of_us: int) -> Iterator[Condition]:
         """Continue the active ones of `conditions`, and yield all that the model has renamed or removed."""
         if not conditions:
             return
-        rows, ids = {f"{self.kind}/{key}": row for row, key in enumerate(self.elements.keys)}, set(self.elements.ids)
-        if self.elements.branch_ends:
-            rows = self._match_breakers(conditions, successor_rows)
-        for condition in conditions:
-            if (row := rows.get(condition.key)) is None:
+        ids = set(self.elements.ids)
+        for condition, row in zip(conditions, self._match_conditions(conditions), strict=True):
+            if row is None:
                 element_id = REMOVED_ELEMENT_ID if condition.element_id in ids else condition.element_id
                 adopted = replace(
                     condition, element_id=element_id, ended_at=condition.ended_at or format_time(as_of_us)
                 )
             else:
-                adopted = self._record(row, replace(condition, **self._describe_element(row)))
-                if condition.is_unknown and condition.ended_at is None:
-                    self.timers["unknown_since_us"][row] = 0
+                adopted = replace(condition, **self._describe_element(row))
+                self._listed_keys[row] = condition.key.removesuffix(EARLIER_KEY_SUFFIX)
+                if condition.ended_at is None:
+                    self._record(row, adopted)
+                    if condition.is_unknown:
+                        self.timers["unknown_since_us"][row] = 0
             if adopted != condition:
                 yield adopted
 
@@ -109,7 +98,7 @@ class _KindTracker:
 
     def raise_condition(self, finding: Finding, row: int, cause: Cause) -> Condition:
         condition = Condition(
-            key=self._choose_key(row),
+            key=self._listed_keys.get(row, f"{self.kind}/{self.elements.keys[row]}"),
             kind=self.kind,
             element_kind=cast(Any, RULES[self.kind].element_kind),
             group=cause.group,
@@ -122,7 +111,8 @@ class _KindTracker:
 
     def _describe_element(self, row: int) -> dict[str, Any]:
         elements = self.elements
-        return {"element_id": elements.ids[row], "name": elements.names[row], "area": int(elements.areas[row])}
+        fields = {"element_id": elements.ids[row], "name": elements.names[row], "area": int(elements.areas[row])}
+        return fields | {"branch_end": elements.branch_ends[row] if elements.branch_ends else None}
 
     def _describe_severity(self, finding: Finding, row: int) -> dict[str, Any]:
         priority, timer = RULES[self.kind].priority, self.timers[row]
@@ -153,8 +143,8 @@ class _KindTracker:
 
 def _match_rows(elements: Elements, previous: Elements) -> tuple[IndexArray, IndexArray]:
     """Return the rows in `elements` and in `previous` of the elements that both have."""
-    previous_rows = {key: row for row, key in enumerate(previous.branch_ends or previous.keys)}
-    matches = np.array([previous_rows.get(key, -1) for key in elements.branch_ends or elements.keys], np.int32)
+    previous_rows = {key: row for row, key in enumerate(previous.keys)}
+    matches = np.array([previous_rows.get(key, -1) for key in elements.keys], np.int32)
     return np.flatnonzero(matches >= 0).astype(np.int32), matches[matches >= 0]
 
 
@@ -167,8 +157,6 @@ class ConditionTracker:
         self._causes = CauseFinder(system, elements)
         self._kinds = {kind: _KindTracker(kind, elements[rule.element_kind]) for kind, rule in RULES.items()}
         self._inherited = active
-        self._successor_rows: dict[int | str, int | None] = {}
-        """The row of each breaker, by its ID in the previous tracker's model; None if the breaker was removed."""
         self._as_of_us: int | None = None
         self._version = 0
         self._injection_remaining_us = np.zeros(len(elements["bus"].keys), np.int64)
@@ -182,10 +170,6 @@ class ConditionTracker:
         for kind, tracker in self._kinds.items():
             rows, previous_rows = matches[RULES[kind].element_kind]
             tracker.timers[rows] = previous._kinds[kind].timers[previous_rows]
-        rows, previous_rows = matches["breaker"]
-        previous_ids = [previous.elements["breaker"].ids[row] for row in previous_rows.tolist()]
-        self._successor_rows = dict.fromkeys(previous.elements["breaker"].ids)
-        self._successor_rows.update(zip(previous_ids, rows.tolist(), strict=True))
         rows, previous_rows = matches["bus"]
         self._injection_remaining_us[rows] = previous._injection_remaining_us[previous_rows]
         rows, previous_rows = matches["gateway"]
@@ -218,7 +202,7 @@ class ConditionTracker:
         changed: list[Condition] = []
         for kind, tracker in self._kinds.items():
             conditions = [item for item in self._inherited if item.kind == kind]
-            changed += tracker.adopt_conditions(conditions, as_of_us, self._successor_rows)
+            changed += tracker.adopt_conditions(conditions, as_of_us)
         findings = self.sample_version(state, areas, version, as_of_us)
         for kind, tracker in self._kinds.items():
             finding = findings[kind]

@@ -14,6 +14,8 @@ from gridtwin.protocol.alarms import MAX_SHELF_DURATION_S, Alarm
 if TYPE_CHECKING:
     from gridtwin.client.operator import OperatorClient
 
+MAX_PRINTED_GAP_COUNT = 3
+
 JsonOption = Annotated[bool, typer.Option("--json", help="Print one JSON object per alarm.")]
 IdsArgument = Annotated[list[int], typer.Argument(metavar="ID...", help="As `gridtwin alarms list` prints them.")]
 RevisionOption = Annotated[
@@ -81,6 +83,9 @@ def list_alarms(profile: ProfileOption, as_json: JsonOption = False) -> None:
         state = "STALE, alarms may be missing" if listing.stale else "current"
         position = f"revision {listing.revision}, version {listing.version}, as of {listing.as_of}"
         typer.echo(f"{len(listing.alarms)} alarms at {position}: {state}", err=True)
+        for gap in listing.gaps[-MAX_PRINTED_GAP_COUNT:]:
+            sampling = f"samples were up to {gap.max_interval_s:.0f} s apart"
+            typer.echo(f"Brief alarms may be missing from {gap.start} to {gap.end}: {sampling}", err=True)
         return sorted(listing.alarms, key=lambda alarm: (PRIORITY_RANKS[alarm.priority], -alarm.id))
 
     _print_alarms(profile, query, as_json)

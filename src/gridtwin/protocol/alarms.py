@@ -9,6 +9,7 @@ from gridtwin.protocol.operator import LabelName
 MAX_COMMAND_ALARM_COUNT = 2000
 MAX_SHELF_DURATION_S = 86_400
 MAX_REASON_LENGTH = 500
+EARLIER_KEY_SUFFIX = "/earlier"
 
 AlarmKind = Literal[
     "overload", "undervoltage", "overvoltage", "breaker_conflict", "loss_of_supply", "silent_gateway", "unknown_region"
@@ -35,7 +36,10 @@ class Condition(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """What the estimate says about an alarm."""
 
     key: str
-    """The kind and the element's permanent identity. Every occurrence has the same key."""
+    """The kind and the element's permanent identity. Every occurrence has the same key.
+
+    One that stays listed beside a milder recurrence gets EARLIER_KEY_SUFFIX.
+    """
     kind: AlarmKind
     priority: Priority
     element_kind: Literal["bus", "branch", "breaker", "gateway", "area"]
@@ -51,6 +55,8 @@ class Condition(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     is_unknown: bool = False
     """The value has turned unknown, so the alarm can be neither confirmed nor cleared."""
     worst: AlarmValue | None = None
+    branch_end: tuple[int, int] | None = None
+    """Of a breaker: its branch's key, and 0 for the from side or 1. None if it closed before release 0.5.0."""
 
 
 class Alarm(Condition, frozen=True, kw_only=True, gc=False):
@@ -81,6 +87,17 @@ class Alarm(Condition, frozen=True, kw_only=True, gc=False):
         return max(self.annunciated_revision, self.shelved_revision) <= revision
 
 
+class EvaluationGap(msgspec.Struct, frozen=True, gc=False):
+    """As-of times between which versions were skipped, so that an alarm may have come and gone unlisted."""
+
+    start: str
+    end: str
+    max_interval_s: float
+    """The longest time between two samples."""
+    revision: int = 0
+    """The list's revision at the last change. A gap that grows keeps its `start`."""
+
+
 class AlarmList(msgspec.Struct, kw_only=True):
     revision: int
     version: int | None
@@ -92,6 +109,8 @@ class AlarmList(msgspec.Struct, kw_only=True):
     is_complete: bool
     """If false, `alarms` has only those that changed after the request's `after`, closed ones included."""
     alarms: list[Alarm]
+    gaps: list[EvaluationGap] = []
+    """The last 100, oldest first; like `alarms`, only the changed ones unless `is_complete`."""
 
 
 class AlarmHistory(msgspec.Struct):

@@ -41,6 +41,7 @@ async def list_alarms(call: Call, parameters: ListParameters) -> web.StreamRespo
         stale=age_s is None or age_s > STALE_AFTER_S,
         is_complete=changed is None,
         alarms=list(table.open.values()) if changed is None else changed,
+        gaps=[gap for gap in table.gaps if changed is None or gap.revision > (parameters.after or 0)],
     )
     headers: dict[str, str] = {hdrs.CONTENT_TYPE: "application/json"}
     return await call.services.renderer.send(call.request, [msgspec.json.encode(alarms)], headers)
