@@ -32,7 +32,10 @@ NEIGHBOURS = {
     "large_load": ("load", {"p_mw": 35, "q_mvar": 3}),
     "static_generator": ("sgen", {"p_mw": 12}),
     "generator": ("gen", {"p_mw": 12, "max_p_mw": 30, **Q_LIMITS}),
+    "load_below_schedule": ("load", {"p_mw": 50, "q_mvar": 3}),
+    "static_generator_above_schedule": ("sgen", {"p_mw": 4}),
 }
+TRUE_SCALINGS = {"load_below_schedule": 0.78, "static_generator_above_schedule": 1.25}
 
 
 def create_feeder():
@@ -46,12 +49,13 @@ def create_feeder():
     return net
 
 
-def create_station(unit, neighbour, is_online):
+def create_station(unit, neighbour, is_online, neighbour_scaling=1):
     """The unit is row 0 of its table."""
     net, (table, fields) = create_feeder(), UNITS[unit]
     getattr(pandapower, f"create_{table}")(net, UNIT_BUS, in_service=is_online, **fields)
     if NEIGHBOURS[neighbour]:
-        getattr(pandapower, f"create_{NEIGHBOURS[neighbour][0]}")(net, UNIT_BUS, **NEIGHBOURS[neighbour][1])
+        table, fields = NEIGHBOURS[neighbour]
+        getattr(pandapower, f"create_{table}")(net, UNIT_BUS, **fields | {"p_mw": fields["p_mw"] * neighbour_scaling})
     return net
 
 
@@ -106,17 +110,18 @@ def list_errors(system, state, unit_id, expected):
         yield "voltage"
     result, is_listed = run_job(("lose_generator", unit_id))
     error_mw = get_final_flow(system, state, result, 2) - expected["flow_mw"]
-    is_covered = any(item.min_p_mw <= item.p_mw - error_mw <= item.max_p_mw for item in result.assumed_outputs)
-    if abs(error_mw) > TOLERANCE_MW and not (is_listed or is_covered):
+    for item in result.assumed_outputs:
+        error_mw -= np.clip(error_mw, item.p_mw - item.max_p_mw, item.p_mw - item.min_p_mw)
+    if abs(error_mw) > TOLERANCE_MW and not is_listed:
         yield "flow"
 
 
 def enumerate_statuses(directory, unit, neighbour):
     """Return the errors over the true status, the model's, and whether the version has the true one."""
     errors, table = [], UNITS[unit][0]
-    unit_id = 1 + (table == "gen" and neighbour == "static_generator")
+    unit_id = 1 + (table == "gen" and neighbour.startswith("static_generator"))
     for is_online in (False, True):
-        truth = create_station(unit, neighbour, is_online)
+        truth = create_station(unit, neighbour, is_online, TRUE_SCALINGS.get(neighbour, 1))
         solved, expected = solve_network(truth), solve_outcomes(truth, table)
         for is_in_service in (False, True):
             system, state = estimate_network(directory, create_station(unit, neighbour, is_in_service), solved)
@@ -135,7 +140,8 @@ def publish_status(system, state, unit_id, is_online):
 @pytest.mark.parametrize("neighbour", NEIGHBOURS)
 @pytest.mark.parametrize("unit", UNITS)
 def test_a_result_is_right_or_lists_the_unit_and_covers_the_truth(tmp_path, unit, neighbour):
-    assert enumerate_statuses(tmp_path, unit, neighbour) == []
+    errors = enumerate_statuses(tmp_path, unit, neighbour)
+    assert not errors, "\n".join(errors)
 
 
 @pytest.mark.parametrize(
