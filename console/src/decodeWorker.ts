@@ -46,9 +46,7 @@ class VersionDecoder {
     if (simulated) applySimulation(state, this.geometry, simulated);
     const restore = (other: EncodedVersion) =>
       this.restoreState((area) => unpackImage(other.keyframes[area]), other.deltas, { rejections: [], settings: [] });
-    const differences = baseline
-      ? findDifferences(restore(baseline.shown), restore(baseline.control), state, this.geometry)
-      : [];
+    const differences = baseline ? findDifferences(restore(baseline), state, this.geometry) : [];
     const rejectionPairs = new Int32Array(2 * rejections.length);
     rejections.forEach(({ sensorIndex, reason }, row) => rejectionPairs.set([sensorIndex, reason], 2 * row));
     return {

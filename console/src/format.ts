@@ -58,9 +58,9 @@ export const REASON_TEXTS = [
   "a nearby breaker position is unknown",
   "the branch has no rating",
   "its island has no angle reference",
-  "the measured flows prove it",
+  "other sensors' readings prove it",
   "there is no recent evidence",
-  "the report contradicts the flows",
+  "other readings contradict it",
   "a crew reported it",
   "only one gateway's exact zeros report it dead, and failed inputs read the same",
 ];
@@ -71,7 +71,7 @@ export const EVIDENCE_TEXTS = [
   "fresh",
   "expired",
   "reports are missing (sequence gap)",
-  "bad quality",
+  "not usable",
   "neither open nor closed",
   "reports disagree",
   "chattering",
@@ -90,6 +90,6 @@ export const REJECTION_TEXTS = [
   "inconsistent with other readings",
   "sign is reversed",
   "wrong scale",
-  "contradicted by flows",
+  "contradicted by other readings",
   "superseded by newer readings",
 ];

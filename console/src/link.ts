@@ -7,7 +7,7 @@ import { type Layer, LAYER_TITLES } from "./map/symbols";
 import { type Store, type Tab, TAB_TITLES } from "./store";
 
 const ELEMENT_KINDS: ElementKind[] = ["substation", "bus", "branch", "breaker", "gateway", "area"];
-const SOURCE_FIELDS = ["version", "known", "whatif"];
+const SOURCE_FIELDS = ["version", "known", "whatif", "time"];
 /** A change of only these fields is no new entry in the browser's history. */
 const MINOR_FIELDS = ["layer", "step"];
 
@@ -39,6 +39,7 @@ function describeView(store: Store): URLSearchParams {
   if (mode?.kind === "history") {
     fields.set("version", String(mode.shownVersion));
     if (mode.baseline) fields.set("known", String(fixedSource!.encoded.header.version));
+    if (mode.requestedTimeMs) fields.set("time", String(Math.floor(mode.requestedTimeMs)));
   }
   if (mode?.kind === "simulation") {
     fields.set("whatif", mode.simulation.job.id);
@@ -76,17 +77,17 @@ export function updateLink(store: Store): void {
 /** Returns the error of a damaged link, which must outlast a change of the displayed model. */
 function showSource(store: Store, fields: URLSearchParams): Partial<Store> {
   const [current, mode] = [describeView(store), store.fixedSource?.mode];
-  const [version, known, id] = SOURCE_FIELDS.map((name) => fields.get(name));
+  const [version, known, id, time] = SOURCE_FIELDS.map((name) => fields.get(name));
   const step = fields.get("step") ?? "1";
   if (
-    ![version ?? "1", known ?? "1", step].every((text) => /^\d{1,15}$/.test(text)) ||
+    ![version ?? "1", known ?? "1", time ?? "1", step].every((text) => /^\d{1,15}$/.test(text)) ||
     !/^([0-9a-f]{32})?$/.test(id ?? "")
   ) {
     store.showLive();
     return { error: "The link is incomplete or damaged, so the live grid is shown. Ask for the link again." };
   } else if (mode && !store.loading && SOURCE_FIELDS.every((name) => fields.get(name) === current.get(name))) {
     if (mode.kind === "simulation" && step !== current.get("step")) showStep(store, mode.simulation, Number(step));
-  } else if (version) showHistory(store, Number(version), Number(known ?? version));
+  } else if (version) showHistory(store, Number(version), Number(known ?? version), Number(time) || undefined);
   else if (id) showSimulation(store, id, Number(step));
   else store.showLive();
   return {};

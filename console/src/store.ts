@@ -3,7 +3,6 @@
 import { AlarmFeed } from "./data/alarms";
 import type { Api } from "./data/api";
 import type { Decoder } from "./data/decoder";
-import type { Baseline } from "./data/history";
 import type { DecodeResult } from "./data/messages";
 import type { ElementRef, GridModel } from "./data/model";
 import { ModelCache } from "./data/models";
@@ -25,16 +24,29 @@ export const DEFAULT_LIST_LENGTH = 30;
 export type Mode =
   | { kind: "live"; claim: CurrencyClaim }
   /**
-   * The state at the as-of time of `shownVersion`, as known at the picture's version.
-   * `requestedTimeMs` is the time by which the operator chose it, which is up to one version later.
+   * `shownVersion` itself or, with it as the `baseline`, the past as known at the picture's later version.
+   * `requestedTimeMs` is the time by which the operator chose it. A revised past is at that time, if it is known.
    */
-  | { kind: "history"; shownVersion: number; baseline?: Baseline; requestedTimeMs?: number }
+  | { kind: "history"; shownVersion: number; baseline?: EncodedVersion; requestedTimeMs?: number }
   /** The version on which a what-if ran. */
   | { kind: "simulation"; simulation: Simulation };
 
 export interface Source {
   encoded: EncodedVersion;
   mode: Mode;
+}
+
+/** What an operator has typed into an override's form, and not yet sent or cancelled. */
+export interface OverrideDraft {
+  description: string;
+  element?: ElementRef;
+  fields: Record<string, string>;
+  isShown: boolean;
+}
+
+/** Returns the areas that had no current estimate. A stored version's `stale_areas` are about its present age. */
+function listStaleAreas(mode: Mode, header: UpdateHeader): number[] {
+  return mode.kind === "live" ? header.stale_areas : (header.frameless_areas ?? []);
 }
 
 export interface Picture extends Omit<DecodeResult, "mapChanges"> {
@@ -73,6 +85,8 @@ export class Store {
   whatIfActions: Action[] = [];
   whatIfMode: Job["mode"] = "ac";
   pendingJob?: Job;
+  /** By form. A draft outlasts its form, which a click on the map closes. */
+  readonly overrideDrafts = new Map<string, OverrideDraft>();
   isSigningOut = false;
   /** The number of steps of the displayed simulation that are applied. */
   simulationStep = 0;
@@ -86,6 +100,7 @@ export class Store {
   readonly alarms: AlarmFeed;
   readonly models: ModelCache;
   private loadCount = 0;
+  private requestedTimeMs?: number;
   private linkedView?: { loadCount: number; liveModelHash?: string; resolve: (model: GridModel) => Partial<Store> };
   private isDecodeScheduled = false;
   private decodedAtMs = 0;
@@ -124,8 +139,22 @@ export class Store {
     return this.live ? this.live.encoded.header.as_of_us / 1000 + 1000 * this.live.claim.getAgeS() : NaN;
   }
 
+  /** The time of the past view that is being loaded, from which a further step continues. */
+  get loadingTimeMs(): number | undefined {
+    return this.loading || this.fixedSource?.mode !== this.picture?.mode ? this.requestedTimeMs : undefined;
+  }
+
+  /** False for a revised past, which has no stale or silent areas. */
+  get isPublished(): boolean {
+    return !(this.picture?.mode.kind === "history" && this.picture.mode.baseline);
+  }
+
   get silentAreas(): number[] {
-    return this.picture?.mode.kind === "live" ? this.picture.header.silent_areas : [];
+    return this.picture?.header.silent_areas ?? [];
+  }
+
+  get staleAreas(): number[] {
+    return this.picture ? listStaleAreas(this.picture.mode, this.picture.header) : [];
   }
 
   /** Whether the picture is a step of a what-if for which the result has no flows or voltages. */
@@ -149,7 +178,7 @@ export class Store {
   }
 
   isAreaStale(area: number): boolean {
-    return this.isStale || (this.picture?.mode.kind === "live" && this.picture.header.stale_areas.includes(area));
+    return this.isStale || this.staleAreas.includes(area);
   }
 
   update(changes: Partial<Store> = {}): void {
@@ -198,13 +227,18 @@ export class Store {
 
   showLive(): void {
     this.loadCount++;
-    this.fixedSource = undefined;
+    this.fixedSource = this.requestedTimeMs = undefined;
     this.update({ loading: undefined, error: undefined });
   }
 
   /** Replaces the live picture with the result of `load`, unless the operator has asked for another since. */
-  async showFixed(description: string, load: (isSuperseded: () => boolean) => Promise<Source>): Promise<void> {
+  async showFixed(
+    description: string,
+    load: (isSuperseded: () => boolean) => Promise<Source>,
+    requestedTimeMs?: number,
+  ): Promise<void> {
     const loadCount = ++this.loadCount;
+    this.requestedTimeMs = requestedTimeMs;
     this.update({ loading: description, error: undefined });
     try {
       const source = await load(() => loadCount !== this.loadCount);
@@ -261,7 +295,7 @@ export class Store {
 
   private drawMap(changes: MapGeometry): Promise<void> {
     const { selection, highlight, mapSource, overlays: previous } = this;
-    const staleAreas = mapSource?.mode.kind === "live" ? mapSource.encoded.header.stale_areas : [];
+    const staleAreas = mapSource ? listStaleAreas(mapSource.mode, mapSource.encoded.header) : [];
     this.overlays = { selection, highlight, staleAreas };
     return this.mapRenderer.draw({ ...changes, ...createOverlayChanges(this.model, this.overlays, previous) });
   }
@@ -281,18 +315,26 @@ export class Store {
       listLength,
       reusableBuffer,
       ageS: mode.kind === "live" ? mode.claim.getAgeS() : 0,
-      baseline: mode.kind === "history" ? mode.baseline : undefined,
+      baseline:
+        mode.kind === "history" && mode.baseline?.header.model_hash === encoded.header.model_hash
+          ? mode.baseline
+          : undefined,
       simulated: mode.kind === "simulation" ? collectChanges(mode.simulation, stepCount) : undefined,
     });
     this.mapSource = source;
     await this.drawMap(mapChanges);
     this.reusableBuffer = model === this.model ? this.picture?.buffer : undefined;
     const state = new GridState(result.counts, result.buffer);
+    const isNewMode = mode !== this.picture?.mode;
     this.picture = { ...result, header: encoded.header, mode, state, stepCount };
     if (model !== this.model) this.adoptModel(model);
+    // A what-if from a link can be extended like one that was composed here.
+    if (isNewMode && mode.kind === "simulation" && this.canOperate && !this.whatIfActions.length) {
+      [this.whatIfActions, this.whatIfMode] = [mode.simulation.actions, mode.simulation.job.mode];
+    }
   }
 
-  /** Translates whatever names an element. What the model lacks is dropped. */
+  /** Translates whatever names an element. What the model lacks is dropped, and an action with a notice. */
   private adoptModel(model: GridModel): void {
     const translate = (element?: ElementRef) => element && model.translateElement(this.model, element);
     const whatIfActions = this.whatIfActions.flatMap((action) => {
@@ -311,6 +353,8 @@ export class Store {
     const isLinkedModel = linkedHash === model.document.model_hash;
     if (isLinkedModel) this.linkedView = undefined;
     this.overlays = undefined;
+    for (const draft of this.overrideDrafts.values()) draft.element = translate(draft.element);
+    const droppedCount = this.whatIfActions.length - whatIfActions.length;
     this.update({
       model,
       whatIfActions,
@@ -319,6 +363,11 @@ export class Store {
       focus: undefined,
       highlight: undefined,
       ...(isLinkedModel ? view?.resolve(model) : {}),
+      ...(droppedCount
+        ? {
+            error: `${droppedCount} of the new what-if's actions were removed: the grid model of this version lacks their elements.`,
+          }
+        : {}),
     });
   }
 }

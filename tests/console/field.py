@@ -76,6 +76,13 @@ def create_system():
     return build_system(grid, create_sensors(grid, 2000, 12, seed=1), 4)
 
 
+def scale_powers(system, scale):
+    grid, buses = system.grid, system.grid.buses
+    buses = dataclasses.replace(buses, load_p_mw=scale * buses.load_p_mw, load_q_mvar=scale * buses.load_q_mvar)
+    generators = dataclasses.replace(grid.generators, p_mw=scale * grid.generators.p_mw)
+    return dataclasses.replace(system, grid=dataclasses.replace(grid, buses=buses, generators=generators))
+
+
 def compute_sensor_values(system, is_closed):
     grid, sensors = system.grid, system.sensors
     flow = solve_power_flow(grid, is_from_closed=is_closed, is_to_closed=is_closed)
@@ -127,10 +134,11 @@ class Field:
         """By sensor index, a value or a function that returns one."""
         self.open_branches([])
 
-    def open_branches(self, branches):
+    def open_branches(self, branches, power_scale=1.0):
+        """`power_scale` multiplies every load and generation."""
         is_closed = self.system.grid.branches.is_from_closed & self.system.grid.branches.is_to_closed
         is_closed[branches] = False
-        self.values = compute_sensor_values(self.system, is_closed)
+        self.values = compute_sensor_values(scale_powers(self.system, power_scale), is_closed)
 
     def read_batch(self, max_reading_count):
         return None

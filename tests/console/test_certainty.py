@@ -110,7 +110,7 @@ def test_ages_advance_and_failed_polls_show_an_error_and_keep_drafts(page, field
     expect(get_section(page, "Alarms").get_by_role("alert")).to_contain_text("Alarms may be missing")
 
 
-def test_future_time_is_refused_and_only_new_evidence_is_a_revision(page, field, system):
+def test_future_time_is_refused_and_a_revision_lists_what_became_known_or_unknown(page, field, system):
     open_tab(page, "History")
     page.get_by_label("Time in UTC").fill("2099-01-01T00:00")
     click_button(page, "Go (UTC)")
@@ -128,7 +128,14 @@ def test_future_time_is_refused_and_only_new_evidence_is_a_revision(page, field,
         return read_version(page) > shown_version
 
     wait_until(is_revised)
-    expect(get_section(page, "Revised since it was shown")).to_contain_text("No late reading has changed anything")
+    shown = page.evaluate(f"fetch('/v1/state?version={shown_version}').then((response) => response.json())")
+    query = f"time={shown['as_of']}&known_at={read_version(page)}"
+    revised = page.evaluate(f"fetch('/v1/history/state?{query}').then((response) => response.json())")
+    changed_count = sum(
+        (before["voltage_pu"]["value"] is None) != (after["voltage_pu"]["value"] is None)
+        for before, after in zip(shown["buses"], revised["buses"], strict=True)
+    )
+    assert int(get_section(page, "Revised since it was shown").locator(".count").inner_text()) >= changed_count
 
 
 def test_events_show_a_reclose_and_the_interval_of_an_operation_in_an_outage(page, field, system):

@@ -170,7 +170,7 @@ def test_breaker_check_shows_its_evidence_and_a_conflict_with_the_flows(page, fi
     field.forced_values = dict.fromkeys(sensors, "open")
     expect(get_section(page, "Flows through it")).to_contain_text("CONTRADICT the reported position")
     expect(position).to_contain_text(re.compile("CLOSEDinferred.*Last reportopen"))
-    expect(get_section(page, "Breakers that contradict flows")).to_contain_text(TRIGGER_NAME)
+    expect(get_section(page, "Contradicted breaker reports")).to_contain_text(TRIGGER_NAME)
 
 
 def test_events_violations_silent_gateways_and_rejected_sensors_are_listed(page, field, system):

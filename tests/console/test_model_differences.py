@@ -51,7 +51,7 @@ def test_a_line_with_a_flow_is_not_drawn_as_open(live_page):
     click_button(inspector, "One-line diagram")
     bay = live_page.locator(f'g:has(> g[aria-label="{TRIGGER_NAME}"])')
     bay.wait_for()
-    assert bay.locator('path[d="M-7 -5h14M-7 5h14"]').count() == 0
+    expect(bay.locator('path[d="M-7 -5h14M-7 5h14"]')).to_have_count(0)
 
 
 def test_a_draft_and_a_link_keep_their_elements_after_a_renumbering(live_page, supervisor, system, tmp_path):

@@ -23,49 +23,15 @@ from tests.console.pages import (
     select_element,
     wait_for_later_version,
 )
+from tests.console.scripted import (
+    CORS_HEADERS,
+    FAILURE,
+    ScriptedAlarms,
+    create_alarm,
+    edit_what_if_results,
+    hold_requests,
+)
 from tests.polling import wait_until
-
-CORS_HEADERS = {"Access-Control-Allow-Origin": "*"}
-FAILURE = {"error": {"code": "invalid_input", "message": "The request was refused."}}
-
-
-def create_alarm(alarm_id, **fields):
-    optional = ("ended_at", "worst", "acknowledged_by", "shelved_by", "shelved_until", "shelf_reason")
-    alarm = dict.fromkeys(optional) | {"id": alarm_id, "key": f"undervoltage/{alarm_id}", "kind": "undervoltage"}
-    alarm |= {"priority": "low", "state": "unacknowledged", "element_kind": "bus", "element_id": 1, "is_unknown": False}
-    alarm |= {"name": f"Alarm {alarm_id}", "group": str(alarm_id), "cause": "Cause", "occurrence_count": 1}
-    return alarm | {"started_at": "2027-01-08T12:00:00Z", "revision": 1, "annunciated_revision": 1} | fields
-
-
-class ScriptedAlarms:
-    """Serves `alarms` to the page. An acknowledgement closes its alarms; a shelving changes nothing."""
-
-    def __init__(self, page, *alarms):
-        self.alarms, self.acknowledged_ids = list(alarms), []
-        page.route(re.compile(r"/v1/alarms(\?.*)?$"), self.serve_list)
-        page.route("**/v1/alarms/acknowledge", self.acknowledge)
-        page.route("**/v1/alarms/shelve", lambda route: route.fulfill(json=[], headers=CORS_HEADERS))
-        open_tab(page, "Alarms")
-        self.section = get_section(page, "Alarms")
-
-    def serve_list(self, route):
-        body = {"revision": 1, "as_of": None, "age_s": 0, "is_complete": True, "alarms": self.alarms}
-        route.fulfill(json=body, headers=CORS_HEADERS)
-
-    def acknowledge(self, route):
-        ids = route.request.post_data_json["ids"]
-        self.acknowledged_ids += ids
-        self.alarms = [alarm for alarm in self.alarms if alarm["id"] not in ids]
-        route.fulfill(json=[{"id": alarm_id} for alarm_id in ids], headers=CORS_HEADERS)
-
-    def get_row(self, text):
-        return self.section.locator(".alarm-row").filter(has_text=text)
-
-
-def hold_requests(page, pattern, method):
-    routes = []
-    page.route(pattern, lambda route: routes.append(route) if route.request.method == method else route.continue_())
-    return routes
 
 
 def test_sign_out_ends_the_session_through_another_node_or_says_that_it_has_not(page, supervisor):
@@ -194,15 +160,12 @@ def test_what_if_shows_a_restored_bus_and_lists_its_assumed_load(page, field, sy
 
 
 def test_what_if_locates_shed_load_and_counts_every_changed_flow(page, system):
-    def edit_job(route):
-        job = (response := route.fetch()).json()
-        if isinstance(job, dict) and job.get("result"):
-            job["result"]["steps"][0]["shed_bus_ids"] = [int(system.grid.buses.id[0])]
-            job["result"]["flow_change_count"] = 4321
-        route.fulfill(response=response, json=job)
+    def edit_result(result):
+        result["steps"][0]["shed_bus_ids"] = [int(system.grid.buses.id[0])]
+        result["flow_change_count"] = 4321
 
     freeze_normal_version(page)
-    page.route(re.compile("/v1/what-ifs"), edit_job)
+    edit_what_if_results(page, edit_result)
     run_what_if(page, TRIGGER_NAME, "What if it trips?")
     expect(get_section(page, "Changed flows at the end")).to_contain_text(re.compile("4,321.*has the largest"))
     get_section(page, "Buses that shed load").get_by_role("button").first.click()

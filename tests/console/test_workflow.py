@@ -214,7 +214,7 @@ def test_page_and_alarms_follow_a_change_of_the_model(page, supervisor, system, 
     alarm = get_alarm(page, f"{MARKUP_NAME}overload")
     click_button(alarm, "Ack")
     expect(alarm).to_contain_text("acknowledged by operator")
-    progress = alarm.locator("small").inner_text()
+    progress = alarm.locator(".alarm-text > small").inner_text()
 
     bus_id = int(system.grid.buses.id[0])
     model = EditedModel(system.grid, system.sensors).change_branch(old_id, name=b"Renamed line")
@@ -224,7 +224,7 @@ def test_page_and_alarms_follow_a_change_of_the_model(page, supervisor, system, 
     expect(inspector).to_contain_text(f"Line {old_id + 1} in area")
     expect(inspector.get_by_role("heading", level=2)).to_have_text("Renamed line")
     expect(inspector.get_by_role("row", name="Loading")).to_contain_text(re.compile(r"11\d(\.\d+)? ±"))
-    expect(get_alarm(page, "Renamed lineoverload").locator("small")).to_have_text(progress)
+    expect(get_alarm(page, "Renamed lineoverload").locator(".alarm-text > small")).to_have_text(progress)
     expect(get_status(page)).to_contain_text("LIVE")
 
     page.goto(past_link)

@@ -1,4 +1,4 @@
-/** Replaces the live picture with the grid at the as-of time of one version, as known at that or a later version. */
+/** Replaces the live picture with the grid as one version showed it, or at a past time as known at a later version. */
 
 import { type Api, ApiError } from "../data/api";
 import { fetchPastState, fetchVersion } from "../data/history";
@@ -14,31 +14,36 @@ async function loadHistory(
   const shown = await fetchVersion(api, shownVersion);
   if (knownVersion === shownVersion)
     return { encoded: shown, mode: { kind: "history", shownVersion, requestedTimeMs } };
-  const { as_of_us } = shown.header;
-  const [encoded, control] = await Promise.all([
-    fetchPastState(api, as_of_us, knownVersion),
-    // At the as-of time itself, the answer would be the published version.
-    fetchPastState(api, as_of_us - 1, shownVersion),
-  ]);
-  return { encoded, mode: { kind: "history", shownVersion, baseline: { shown, control }, requestedTimeMs } };
+  let timeUs = shown.header.as_of_us;
+  if (requestedTimeMs !== undefined) {
+    // The version that was shown may be much older than the requested time, and the known one may be too.
+    const known = await api.getJson<{ as_of: string }>(`/v1/versions/${knownVersion}`);
+    timeUs = 1000 * Math.min(requestedTimeMs, Date.parse(known.as_of));
+  }
+  const encoded = await fetchPastState(api, timeUs, knownVersion);
+  return { encoded, mode: { kind: "history", shownVersion, baseline: shown, requestedTimeMs } };
 }
 
-export function showHistory(store: Store, shownVersion: number, knownVersion = shownVersion): void {
+export function showHistory(store: Store, shownVersion: number, knownVersion = shownVersion, timeMs?: number): void {
   const description = knownVersion === shownVersion ? `Loading version ${shownVersion}` : "Estimating the past again";
-  void store.showFixed(description, () => loadHistory(store.api, shownVersion, knownVersion));
+  void store.showFixed(description, () => loadHistory(store.api, shownVersion, knownVersion, timeMs), timeMs);
 }
 
-/** Shows the version that operators saw at `timeMs`, or its revision as known at a later `knownVersion`. */
+/** Shows the version that operators saw at `timeMs`, or the grid at that time as known at a later `knownVersion`. */
 export function showTime(store: Store, timeMs: number, knownVersion = 0): void {
-  void store.showFixed("Finding the version", async () => {
-    if (!(timeMs > 0 && timeMs < Date.UTC(10_000))) throw new Error("Enter a date and a time after 1970.");
-    const { version } = await store.api
-      .getJson<{ version: number }>("/v1/history/version", { time: new Date(timeMs).toISOString() })
-      .catch((error: Error) => {
-        const problems: Record<number, string> = { 400: "is in the future", 404: "is before the first version" };
-        const problem = error instanceof ApiError && problems[error.status];
-        throw problem ? new Error(`${formatDateTime(timeMs)} ${problem}. The view has not changed.`) : error;
-      });
-    return loadHistory(store.api, version, Math.max(version, knownVersion), timeMs);
-  });
+  void store.showFixed(
+    "Finding the version",
+    async () => {
+      if (!(timeMs > 0 && timeMs < Date.UTC(10_000))) throw new Error("Enter a date and a time after 1970.");
+      const { version } = await store.api
+        .getJson<{ version: number }>("/v1/history/version", { time: new Date(timeMs).toISOString() })
+        .catch((error: Error) => {
+          const problems: Record<number, string> = { 400: "is in the future", 404: "is before the first version" };
+          const problem = error instanceof ApiError && problems[error.status];
+          throw problem ? new Error(`${formatDateTime(timeMs)} ${problem}. The view has not changed.`) : error;
+        });
+      return loadHistory(store.api, version, Math.max(version, knownVersion), timeMs);
+    },
+    timeMs,
+  );
 }

@@ -67,6 +67,6 @@ export function showSimulation(store: Store, id: string, stepCount: number): voi
 }
 
 export function cancelJob(store: Store, job: Job): void {
-  store.showLive();
+  store.stopLoading();
   store.api.sendJson("DELETE", getJobPath(job.id)).catch((error: Error) => store.update({ error: error.message }));
 }

@@ -10,7 +10,7 @@ export const PRIORITY_RANKS = { high: 0, medium: 1, low: 2 };
 
 export interface Alarm {
   id: number;
-  /** The kind and the element's permanent identity, separated by a slash. */
+  /** The kind and the element's permanent identity, separated by a slash. Further parts may follow. */
   key: string;
   kind:
     | "overload"
@@ -40,12 +40,21 @@ export interface Alarm {
   shelf_reason: string | null;
 }
 
+/** A time in which the server sampled versions sparsely. One that grows keeps its `start`. */
+export interface EvaluationGap {
+  start: string;
+  end: string;
+  max_interval_s: number;
+}
+
 interface AlarmList {
   revision: number;
   as_of: string | null;
   age_s: number | null;
   is_complete: boolean;
   alarms: Alarm[];
+  /** An API node of release 0.4.0 omits it. */
+  gaps?: EvaluationGap[];
 }
 
 /** The alarms of one probable cause, the most urgent first. */
@@ -68,13 +77,12 @@ export function needsAcknowledgement({ state }: Alarm): boolean {
   return state === "unacknowledged" || state === "returned";
 }
 
-/** An alarm that is active comes before one that has ended. */
-const STATE_RANKS = { unacknowledged: 0, acknowledged: 1, returned: 2, shelved: 3, closed: 3 };
-
+/** Active alarms come first, so the first of a group gives both its mark and its position. */
 function compareUrgency(left: Alarm, right: Alarm): number {
   return (
-    STATE_RANKS[left.state] - STATE_RANKS[right.state] ||
+    Number(left.ended_at !== null) - Number(right.ended_at !== null) ||
     PRIORITY_RANKS[left.priority] - PRIORITY_RANKS[right.priority] ||
+    Number(needsAcknowledgement(right)) - Number(needsAcknowledgement(left)) ||
     right.annunciated_revision - left.annunciated_revision ||
     left.id - right.id
   );
@@ -116,6 +124,8 @@ export class AlarmFeed {
   /** The as-of time of the newest version that the server has evaluated. */
   asOfMs?: number;
   error?: string;
+  /** By their start, oldest first. */
+  readonly gaps = new Map<string, EvaluationGap>();
   private readonly alarms = new Map<number, Alarm>();
   private revision?: number;
   private claim?: CurrencyClaim;
@@ -192,7 +202,8 @@ export class AlarmFeed {
       const list = await this.api.getJson<AlarmList>("/v1/alarms", { after });
       // Another request has been answered meanwhile, and the next poll continues from it.
       if (after !== this.revision) return;
-      if (list.is_complete) this.alarms.clear();
+      if (list.is_complete) for (const items of [this.alarms, this.gaps]) items.clear();
+      for (const gap of list.gaps ?? []) this.gaps.set(gap.start, gap);
       for (const alarm of list.alarms) {
         if (alarm.state === "closed") this.alarms.delete(alarm.id);
         else this.alarms.set(alarm.id, alarm);

@@ -29,6 +29,8 @@ export interface Difference {
   element: ElementRef;
   /** The branch end that locates a branch or a breaker. */
   end?: number;
+  /** Of a bus or a branch, the one that differs most. */
+  column: number;
   /** For a breaker, `value` is the position. */
   before: Analog;
   rank: number;
@@ -93,41 +95,40 @@ function rankChange(before: Analog, after: Analog, resolution: number): number {
   return score > MIN_DIFFERENCE_SIGMAS ? score : 0;
 }
 
-/**
- * Lists the breaker positions, active flows and voltages of `after` that differ from both `before` and `control`.
- * Breakers that turn out to have operated come first.
- */
-export function findDifferences(
-  before: GridState,
-  control: GridState,
-  after: GridState,
-  geometry: Geometry,
-): Difference[] {
+/** For each kind, the compared columns with their resolutions. */
+const COMPARED_COLUMNS = {
+  branch: [BranchColumn.pFrom, BranchColumn.qFrom, BranchColumn.pTo, BranchColumn.qTo].map((column) => [column, 1e-3]),
+  bus: [
+    [BusColumn.voltage, 1e-5],
+    [BusColumn.pInjection, 1e-3],
+    [BusColumn.qInjection, 1e-3],
+  ],
+};
+
+/** Lists the breakers, branches and buses that differ. Breakers that turn out to have operated come first. */
+export function findDifferences(before: GridState, after: GridState, geometry: Geometry): Difference[] {
   const differences: Difference[] = [];
   geometry.endBreaker.forEach((index, end) => {
-    if (
-      index < 0 ||
-      [before, control].some(({ breakers }) => breakers.position[index] === after.breakers.position[index])
-    )
-      return;
+    if (index < 0 || before.breakers.position[index] === after.breakers.position[index]) return;
     const { position, label, flags, reason, lastReportPosition } = before.getBreaker(index, 0);
     const hasOperated = ![0, position || lastReportPosition].includes(after.breakers.position[index]);
     const rank = hasOperated ? Number.MAX_VALUE : 1;
     const analog = { value: position, sigma: 0, label, flags, reason };
-    differences.push({ element: { kind: "breaker", index }, end, before: analog, rank });
+    differences.push({ element: { kind: "breaker", index }, end, column: 0, before: analog, rank });
   });
-  for (const [kind, table, column, resolution] of [
-    ["branch", "branches", BranchColumn.pFrom, 1e-3],
-    ["bus", "buses", BusColumn.voltage, 1e-5],
+  for (const [kind, table] of [
+    ["branch", "branches"],
+    ["bus", "buses"],
   ] as const) {
     for (let index = 0; index < after[table].rowCount; index++) {
-      const analog = getAnalog(before[table], index, column);
-      const revised = getAnalog(after[table], index, column);
-      const rank =
-        rankChange(getAnalog(control[table], index, column), revised, resolution) &&
-        rankChange(analog, revised, resolution);
-      const end = kind === "branch" ? 2 * index : undefined;
-      if (rank) differences.push({ element: { kind, index }, end, before: analog, rank });
+      let largest: Difference | undefined;
+      for (const [column, resolution] of COMPARED_COLUMNS[kind]) {
+        const analog = getAnalog(before[table], index, column);
+        const rank = rankChange(analog, getAnalog(after[table], index, column), resolution);
+        const end = kind === "branch" ? 2 * index : undefined;
+        if (rank > (largest?.rank ?? 0)) largest = { element: { kind, index }, end, column, before: analog, rank };
+      }
+      if (largest) differences.push(largest);
     }
   }
   return differences.sort((left, right) => right.rank - left.rank);

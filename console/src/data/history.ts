@@ -3,17 +3,6 @@
 import type { Api } from "./api";
 import { type EncodedVersion, parseUpdate } from "./update";
 
-/** What a revised past is compared with. */
-export interface Baseline {
-  /** The version that operators saw. */
-  shown: EncodedVersion;
-  /**
-   * The estimate from the readings of `shown`, by the method of the revision. The live estimator has a memory and that
-   * method has none, so only a value that differs from both was changed by new evidence.
-   */
-  control: EncodedVersion;
-}
-
 export function formatMicroseconds(timeUs: number): string {
   return new Date(Math.floor(timeUs / 1000)).toISOString().replace("Z", `${String(timeUs % 1000).padStart(3, "0")}Z`);
 }

@@ -3,17 +3,18 @@
 import type { Layer, MapGeometry } from "../map/symbols";
 import type { Difference, Summary, Violation } from "./analysis";
 import type { Rejection } from "./codec";
-import type { Baseline } from "./history";
 import type { Geometry } from "./model";
 import type { SimulatedChanges } from "./simulatedState";
 import type { RowCounts } from "./state";
+import type { EncodedVersion } from "./update";
 
 export interface SetupRequest {
   geometry: Geometry;
 }
 
 export interface DecodeOptions {
-  baseline?: Baseline;
+  /** The version, of the same model, with which a revised past is compared. */
+  baseline?: EncodedVersion;
   simulated?: SimulatedChanges;
   /** The number of items of each ranked list to return. */
   listLength: number;

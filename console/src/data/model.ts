@@ -21,8 +21,8 @@ export interface ModelDocument {
     from_bus_index: number[];
     to_bus_index: number[];
     rating_mva: (number | null)[];
-    /** Null unless the rating is a current. An API node of release 0.3.0 omits the column. */
-    rating_voltage_pu?: (number | null)[];
+    /** Null unless the rating is a current. */
+    rating_voltage_pu: (number | null)[];
     is_from_closed: boolean[];
     is_to_closed: boolean[];
   };
@@ -154,7 +154,7 @@ export class GridModel {
       isEndClosedInModel,
       hasRating: new Uint8Array(branches.rating_mva.map((rating) => Number(rating !== null))),
       ratingMva: new Float32Array(branches.rating_mva.map((rating) => rating ?? NaN)),
-      ratingVoltage: new Float32Array(branches.id.map((_, row) => branches.rating_voltage_pu?.[row] ?? NaN)),
+      ratingVoltage: new Float32Array(branches.rating_voltage_pu.map((voltage) => voltage ?? NaN)),
       isBackbone: new Uint8Array(branches.from_bus_index.map((bus) => Number(buses.base_kv[bus] > backboneKv))),
     };
   }

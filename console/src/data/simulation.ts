@@ -15,9 +15,11 @@ export interface Step {
   opened_branch_ids: number[];
   lost_bus_ids: number[];
   lost_mw: number;
+  shed_mw: Record<string, number>;
   /** Absent from the results of earlier releases, like every optional field here. */
   restored_bus_ids?: number[];
   shed_bus_ids?: number[];
+  closed_branch_ids?: number[];
 }
 
 export interface FlowChange {
@@ -31,18 +33,35 @@ export interface FlowChange {
   loading_percent?: number | null;
 }
 
+export interface LimitViolation {
+  kind: string;
+  element_id: number;
+  value: number;
+}
+
 export interface Result {
   steps: Step[];
   /** These three are null with `cannot_answer`. */
   lost_mw: number | null;
   lost_bus_count: number | null;
   island_count: number | null;
-  violations: { kind: string; element_id: number; value: number }[];
+  violations: LimitViolation[];
+  lost_generation_mw?: number | null;
+  lost_generators?: { generator_id: number; cause: string; base_p_mw: number; p_mw: number }[];
+  flow_bounds?: {
+    branch_id: number;
+    min_p_from_mw: number;
+    max_p_from_mw: number;
+    max_loading_percent: number | null;
+  }[];
+  near_pickups?: { branch_id: number; pickup_percent: number }[];
   restored_mw?: number | null;
   flow_changes: FlowChange[];
   flow_change_count?: number | null;
   assumed_breakers: { id: string; position: string; source: string; is_relevant: boolean }[];
   assumed_branch_ends?: { branch_id: number; side: string; position: string; is_relevant: boolean }[];
+  assumed_buses?: { bus_id: number; is_energized: boolean; reason: string; is_relevant: boolean }[];
+  assumed_units?: { generator_id: number; status: string; source: string; is_relevant: boolean }[];
   assumed_injections: { bus_id: number; p_injection_mw: number; is_relevant: boolean }[];
   assumed_outputs?: { generator_id: number; p_mw: number }[];
   assumed_settings?: { kind: string; element_id: number; value: number | null; source: string }[];
@@ -51,7 +70,7 @@ export interface Result {
   outcome_range: {
     min_lost_mw: number;
     max_lost_mw: number;
-    variants: { description: string; lost_mw: number | null }[];
+    variants: { description: string; lost_mw: number | null; violations?: LimitViolation[] }[];
   } | null;
   cannot_answer: string | null;
 }
@@ -73,6 +92,8 @@ export interface Simulation {
   /** That of the job's version. */
   model: GridModel;
   job: Job;
+  /** Those of the job, with the IDs that this page would have given them. */
+  actions: Action[];
   result: Result;
   /** The rows of the branches that open, and of the buses that lose supply, regain it or shed load, in each step. */
   outages: { branches: number[]; buses: number[]; restoredBuses: number[]; shedBuses: number[] }[];
@@ -86,6 +107,18 @@ function findRows(model: GridModel, kind: ElementKind, ids: (number | string)[])
   return ids.flatMap((id) => model.findElement(kind, id)?.index ?? []);
 }
 
+/** The API also takes a number as text, and a substation's name. */
+function normalizeAction(model: GridModel, { type, id }: Action): Action {
+  if (type === "open_breaker" || type === "close_breaker") return { type, id: String(id) };
+  const isName = type === "lose_substation" && typeof id === "string";
+  return { type, id: isName ? model.document.substations.name.indexOf(id) : Number(id) };
+}
+
+/** Returns whether two actions concern one element, so that one replaces the other. */
+export function hasSameTarget(left: Action, right: Action): boolean {
+  return left.id === right.id && left.type.split("_")[1] === right.type.split("_")[1];
+}
+
 export function createSimulation(model: GridModel, job: Job, result: Result): Simulation {
   const outages = result.steps.map((step) => ({
     branches: findRows(model, "branch", step.opened_branch_ids),
@@ -93,7 +126,7 @@ export function createSimulation(model: GridModel, job: Job, result: Result): Si
     restoredBuses: findRows(model, "bus", step.restored_bus_ids ?? []),
     shedBuses: findRows(model, "bus", step.shed_bus_ids ?? []),
   }));
-  return { model, job, result, outages };
+  return { model, job, actions: job.actions.map((action) => normalizeAction(model, action)), result, outages };
 }
 
 /** A breaker action moves one end of its branch; every other outage opens both. */

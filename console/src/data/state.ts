@@ -3,7 +3,7 @@
 /** A version has the first three labels. The others occur only in a what-if. */
 export const Label = { unknown: 0, observed: 1, inferred: 2, simulated: 3, before: 4 } as const;
 export const LABEL_NAMES = ["unknown", "observed", "inferred", "simulated", "before"] as const;
-export const Evidence = { fresh: 1, conflict: 6, override: 8 } as const;
+export const Evidence = { fresh: 1, unusable: 4, conflict: 6, override: 8 } as const;
 export const Position = { intermediate: 0, open: 1, closed: 2, bad: 3 } as const;
 export const POSITION_NAMES = ["intermediate", "open", "closed", "bad"] as const;
 export const Flag = { critical: 1, conflict: 2, override: 4 } as const;

@@ -15,6 +15,8 @@ export interface UpdateHeader {
   /** Those in which most gateways are silent, or no voltage is known. */
   silent_areas: number[];
   silent_gateway_count: number;
+  /** Those that were stale even while a stored version was current. An API node of release 0.4.0 omits it. */
+  frameless_areas?: number[];
 }
 
 /** Every area of one version, indexed by area. */

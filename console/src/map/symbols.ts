@@ -139,7 +139,7 @@ export const MARKER_STYLES = {
   overvoltage: { title: "Overvoltage", color: Colors.alarm, outline: UP, size: [11, 19] },
   overload: { title: "Overload", color: Colors.alarm, outline: OCTAGON, glyph: EXCLAMATION, size: [14, 21] },
   conflict: {
-    title: "Breaker contradicts flows",
+    title: "Breaker report contradicted",
     color: Colors.warning,
     outline: SQUARE,
     glyph: EXCLAMATION,

@@ -1,10 +1,14 @@
 /** The alarm list that all operators share: acknowledging, shelving, and the alarms that have closed. */
 
-import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
+import { createContext } from "preact";
+import { useContext, useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import { type Alarm, AlarmChangedError, type AlarmGroup, needsAcknowledgement, PRIORITY_RANKS } from "../data/alarms";
-import { formatClock, formatCount, formatDateTime, formatNumber, formatSigma } from "../format";
-import type { Store } from "../store";
-import { Note, Section, type ViewProps } from "./common";
+import { computeLoadingBound } from "../data/loadings";
+import type { ElementRef } from "../data/model";
+import { BranchColumn, BusColumn, getAnalog, Label, LABEL_NAMES } from "../data/state";
+import { formatClock, formatCount, formatDateTime, formatDuration, formatNumber, formatSigma } from "../format";
+import type { Picture, Store } from "../store";
+import { AnalogValue, Note, Section, type ViewProps } from "./common";
 import { growLimit, HeldOrder, List, More } from "./lists";
 import { LoadedContent, useCommandError, useLoaded } from "./loading";
 
@@ -13,12 +17,18 @@ const INITIAL_MEMBER_COUNT = 20;
 const HISTORY_POLL_INTERVAL_MS = 10_000;
 const SHELF_DURATIONS = { "15 minutes": 900, "1 hour": 3600, "4 hours": 14_400, "12 hours": 43_200 };
 const MAX_REASON_LENGTH = 500;
+/** The open alarms mention a gap in their evaluation for this long, and the closed ones always. */
+const GAP_NOTICE_DURATION_MS = 900_000;
+const INITIAL_GAP_COUNT = 2;
+
+/** The displayed picture, if it is current. Only its readers are rendered again for each version. */
+const CurrentPicture = createContext<Picture | undefined>(undefined);
 
 const KIND_TEXTS: Record<Alarm["kind"], string> = {
   overload: "overload",
   undervoltage: "undervoltage",
   overvoltage: "overvoltage",
-  breaker_conflict: "breaker contradicts flows",
+  breaker_conflict: "breaker report contradicted",
   loss_of_supply: "loss of supply",
   silent_gateway: "silent gateway",
   unknown_region: "unknown voltages",
@@ -149,13 +159,36 @@ function AlarmCommands({ store, alarms }: { store: Store; alarms: Alarm[] }) {
   );
 }
 
+function findAlarmElement({ model }: Store, { element_kind, element_id, key }: Alarm): ElementRef | undefined {
+  // The branch's ID may be that of another model.
+  return element_kind === "branch"
+    ? model.findBranchByKey(Number(key.split("/")[1]))
+    : model.findElement(element_kind, element_id);
+}
+
+/** An alarm keeps its worst value and its priority, which the present may be far from. */
+function PresentValue({ store, alarm }: { store: Store; alarm: Alarm }) {
+  const picture = useContext(CurrentPicture);
+  const element = useMemo(() => findAlarmElement(store, alarm), [store.model, alarm]);
+  if (!picture || !element || store.isAreaStale(store.model.getArea(element))) return null;
+  const { state } = picture;
+  const isLoading = element.kind === "branch";
+  const bound = isLoading ? computeLoadingBound(state, store.model.geometry, element.index) : undefined;
+  const analog = isLoading
+    ? (bound ?? getAnalog(state.branches, element.index, BranchColumn.loading))
+    : getAnalog(state.buses, element.index, BusColumn.voltage);
+  if (analog.label === Label.unknown) return null;
+  return (
+    <span class="present-value">
+      now <AnalogValue analog={analog} unit={isLoading ? "%" : "pu"} isLowerBound={Boolean(bound)} />
+      {`, ${LABEL_NAMES[analog.label]}`}
+    </span>
+  );
+}
+
 function AlarmRow({ store, alarm, hasCommands = true }: { store: Store; alarm: Alarm; hasCommands?: boolean }) {
   const reveal = () => {
-    // The branch's ID may be that of another model.
-    const element =
-      alarm.element_kind === "branch"
-        ? store.model.findBranchByKey(Number(alarm.key.split("/")[1]))
-        : store.model.findElement(alarm.element_kind, alarm.element_id);
+    const element = findAlarmElement(store, alarm);
     if (element) store.reveal(element);
     else store.update({ error: `The grid model of the displayed version has no ${alarm.name}.` });
   };
@@ -169,6 +202,7 @@ function AlarmRow({ store, alarm, hasCommands = true }: { store: Store; alarm: A
           {alarm.is_unknown && !alarm.ended_at && <span class="unknown">now unknown, </span>}
           {describeProgress(store, alarm)}
         </small>
+        {alarm.worst && !alarm.ended_at && <PresentValue store={store} alarm={alarm} />}
       </button>
       {hasCommands && <AlarmCommands store={store} alarms={[alarm]} />}
     </div>
@@ -199,18 +233,22 @@ function GroupRow({ store, group: { alarms } }: { store: Store; group: AlarmGrou
   if (alarms.length === 1) return <AlarmRow key={first.id} store={store} alarm={first} />;
   const active = alarms.filter((alarm) => !alarm.ended_at);
   const unknownCount = active.filter((alarm) => alarm.is_unknown).length;
+  const ended = alarms.filter((alarm) => alarm.ended_at);
+  const isEndedWorse = ended.length > 0 && PRIORITY_RANKS[ended[0].priority] < PRIORITY_RANKS[first.priority];
+  const unacknowledgedCount = alarms.filter(needsAcknowledgement).length;
+  const start = alarms.reduce((earliest, { started_at }) => (started_at < earliest ? started_at : earliest), "9");
   const counts = [
+    `since ${formatAlarmTime(store, start)}`,
     `${formatCount(active.length - unknownCount)} active`,
     unknownCount > 0 && `${formatCount(unknownCount)} now unknown`,
-    `${formatCount(alarms.filter(needsAcknowledgement).length)} unacknowledged`,
+    ended.length > 0 &&
+      `${formatCount(ended.length)} ended${isEndedWorse ? ` (up to ${ended[0].priority} priority)` : ""}`,
+    `${formatCount(unacknowledgedCount)} unacknowledged`,
   ];
-  const { priority } = alarms.reduce((highest, alarm) =>
-    PRIORITY_RANKS[alarm.priority] < PRIORITY_RANKS[highest.priority] ? alarm : highest,
-  );
   return (
     <div role="listitem">
-      <div class={`alarm-row ${first.state}`}>
-        <PriorityMark alarm={{ ...first, priority }} />
+      <div class={`alarm-row ${unacknowledgedCount ? "unacknowledged" : first.state}`}>
+        <PriorityMark alarm={first} />
         <button type="button" class="alarm-text" aria-expanded={isOpen} onClick={() => setIsOpen(!isOpen)}>
           <span class="alarm-title" title={first.cause}>{`${isOpen ? "▾" : "▸"} ${first.cause}`}</span>
           <span>{describeMembers(alarms)}</span>
@@ -264,6 +302,19 @@ function ClosedAlarms({ store, page }: { store: Store; page?: number }) {
   );
 }
 
+function GapNotices({ store, sinceMs }: { store: Store; sinceMs: number }) {
+  const gaps = [...store.alarms.gaps.values()].filter(({ end }) => Date.parse(end) >= sinceMs).reverse();
+  return (
+    <List items={gaps} limit={INITIAL_GAP_COUNT}>
+      {({ start, end, max_interval_s }) => (
+        <p key={start} class="callout warning">
+          {`Brief alarms may be missing from ${formatAlarmTime(store, start)} to ${formatAlarmTime(store, end)}: the checks were up to ${formatDuration(max_interval_s)} apart. Events and History cover that time.`}
+        </p>
+      )}
+    </List>
+  );
+}
+
 export function AlarmPanel({ store, picture }: ViewProps) {
   const [view, setView] = useState<"Open" | "Shelved" | "Closed">("Open");
   const { summary, isStale, asOfMs, error } = store.alarms;
@@ -272,7 +323,7 @@ export function AlarmPanel({ store, picture }: ViewProps) {
   const list = useMemo(() => groups && <GroupList key={view} store={store} groups={groups} />, [groups]);
   const counts = { Open: summary?.count, Shelved: summary?.shelvedCount, Closed: undefined };
   return (
-    <>
+    <CurrentPicture.Provider value={picture.mode.kind === "live" && !store.isStale ? picture : undefined}>
       <Section title="Newest unacknowledged">
         <div class={isStale ? "newest outdated" : "newest"} role="list">
           {summary?.newest ? (
@@ -301,6 +352,7 @@ export function AlarmPanel({ store, picture }: ViewProps) {
             {`Alarms may be missing: ${asOfMs ? `the list is from ${formatDateTime(asOfMs)}` : "no version has been checked"}. ${error ?? ""}`}
           </p>
         )}
+        <GapNotices store={store} sinceMs={view === "Closed" ? 0 : store.nowMs - GAP_NOTICE_DURATION_MS} />
         {picture.mode.kind !== "live" && (
           <Note>These are the alarms of the present, not of the displayed version.</Note>
         )}
@@ -311,6 +363,6 @@ export function AlarmPanel({ store, picture }: ViewProps) {
         )}
         {view !== "Closed" && !isStale && !groups?.length && <Note>{`No alarm is ${view.toLowerCase()}.`}</Note>}
       </Section>
-    </>
+    </CurrentPicture.Provider>
   );
 }

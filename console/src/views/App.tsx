@@ -44,14 +44,13 @@ function getBadge(store: Store, tab: Tab): { count: number | "?"; isUrgent?: boo
   }
   if (tab === "whatif") return { count: store.whatIfActions.length };
   if (!picture) return { count: 0 };
-  const { header, summary, mode } = picture;
+  const { header, summary } = picture;
   if (tab === "grid") {
     if (store.isBetweenSteps) return { count: "?" };
     const deadCount = summary.deEnergizedCountByArea.reduce((sum, count) => sum + count);
     return { count: picture.violations.count + summary.conflictBreakers.length + deadCount };
   }
-  const [silentCount, staleCount] =
-    mode.kind === "live" ? [header.silent_gateway_count, header.stale_areas.length] : [0, 0];
+  const [silentCount, staleCount] = [header.silent_gateway_count, store.staleAreas.length];
   if (tab === "telemetry") return { count: silentCount || picture.rejections.count, isUrgent: silentCount > 0 };
   return { count: tab === "areas" ? staleCount + store.silentAreas.length : 0, isUrgent: true };
 }

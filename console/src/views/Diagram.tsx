@@ -324,7 +324,7 @@ export function Diagram({ substation, ...view }: ViewProps & { substation: numbe
         <BreakerKey position={0} label={Label.unknown} title="Position unknown" />
         <li>
           <Marker name="conflict" />
-          Report contradicts flows
+          Report contradicted
         </li>
         <li>
           <Marker name="override" />

@@ -163,7 +163,7 @@ export function GridPanel(view: ViewProps) {
         isMember={(bus) => state.buses.label[bus] === Label.unknown && !state.isDeEnergized(bus)}
       />
       {summary.conflictBreakers.length > 0 && (
-        <Section title="Breakers that contradict flows" count={summary.conflictBreakers.length}>
+        <Section title="Contradicted breaker reports" count={summary.conflictBreakers.length}>
           <List items={summary.conflictBreakers} limit={INITIAL_CONFLICT_COUNT}>
             {(index) => {
               const breaker = state.getBreaker(index, store.ageS);

@@ -1,6 +1,7 @@
 /** The bar and banners that say whether to trust the screen. */
 
 import { getJobPath, type Job } from "../data/simulation";
+import { STALE_AFTER_S } from "../data/update";
 import { formatClock, formatCount, formatDateTime, formatDuration } from "../format";
 import type { Store } from "../store";
 import type { ViewProps } from "./common";
@@ -11,7 +12,8 @@ const WARNING_POLL_INTERVAL_MS = 3000;
 const MAX_NAMED_AREAS = 12;
 
 export function getStatus(store: Store): keyof typeof STATUS_TEXTS {
-  return store.isStale ? "stale" : store.isTelemetryLost ? "no-telemetry" : (store.picture?.mode.kind ?? "connecting");
+  const kind = store.picture?.mode.kind ?? "connecting";
+  return store.isStale ? "stale" : kind === "live" && store.isTelemetryLost ? "no-telemetry" : kind;
 }
 
 const STATUS_TEXTS = {
@@ -37,7 +39,7 @@ function Field({ name, value, isAbnormal }: { name: string; value: string; isAbn
 export function Header({ store }: { store: Store }) {
   const { picture, model, api } = store;
   const status = getStatus(store);
-  const staleCount = store.isStale ? model.areaCount : (picture?.header.stale_areas.length ?? 0);
+  const staleCount = store.isStale ? model.areaCount : store.staleAreas.length;
   const silentCount = store.silentAreas.length;
   const [areaCount, areaState] = staleCount
     ? [staleCount, "stale"]
@@ -71,6 +73,9 @@ export function Header({ store }: { store: Store }) {
         </>
       )}
       {picture && picture.mode.kind !== "live" && <Field name="As of" value={formatDateTime(asOfMs, 1)} />}
+      {picture?.mode.kind !== "live" && silentGatewayCount > 0 && (
+        <Field name="Silent gateways" value={`${formatCount(silentGatewayCount)} of ${gatewayCount}`} isAbnormal />
+      )}
       <Search store={store} />
       <div class="field user">
         <span>{api.session.role}</span>
@@ -83,12 +88,13 @@ export function Header({ store }: { store: Store }) {
   );
 }
 
-function AreaBanner({ store, areas, state, text }: { store: Store; areas: number[]; state: string; text: string }) {
+function AreaBanner(props: { store: Store; areas: number[]; state: string; suffix: string; text: string }) {
+  const { store, areas, state, suffix, text } = props;
   if (!areas.length) return null;
   const names = areas.slice(0, MAX_NAMED_AREAS).join(", ") + (areas.length > MAX_NAMED_AREAS ? ", …" : "");
   return (
     <div class="banner partly-stale" role="alert">
-      <strong>{`⚠ ${areas.length} ${state} ${areas.length > 1 ? "AREAS" : "AREA"}`}</strong>
+      <strong>{`⚠ ${areas.length} ${state} ${areas.length > 1 ? "AREAS" : "AREA"}${suffix}`}</strong>
       <span>{`Area ${names}: ${text}`}</span>
       <button type="button" onClick={() => store.update({ tab: "areas" })}>
         Show areas
@@ -110,52 +116,95 @@ function SimulationWarnings({ store, job }: { store: Store; job: Job }) {
 }
 
 function ModeBanner({ store, picture: { mode, header } }: ViewProps) {
+  if (mode.kind === "live") return null;
   const asOf = formatDateTime(header.as_of_us / 1000);
-  if (mode.kind !== "live") {
-    const knowledge =
-      mode.kind === "history" && mode.shownVersion !== header.version
-        ? `revised with what was known at version ${header.version}`
-        : `as operators saw it in version ${header.version}`;
-    return (
-      <div class={`banner ${mode.kind}`} role="status">
-        <strong>{mode.kind === "history" ? "HISTORY, NOT LIVE" : "SIMULATION, NOT LIVE"}</strong>
-        <span>
-          {mode.kind === "history"
-            ? `The grid at ${asOf}, ${knowledge}.`
-            : `A what-if on version ${header.version} of ${asOf}. Green is simulated; “was” marks a value from before the actions.`}
-        </span>
-        <button type="button" onClick={() => store.showLive()}>
-          Return to live
-        </button>
-      </div>
-    );
-  }
+  const knowledge = store.isPublished
+    ? `as operators saw it in version ${header.version}`
+    : `revised with what was known at version ${header.version}`;
+  return (
+    <div class={`banner ${mode.kind}`} role="status">
+      <strong>{mode.kind === "history" ? "HISTORY, NOT LIVE" : "SIMULATION, NOT LIVE"}</strong>
+      <span>
+        {mode.kind === "history"
+          ? `The grid at ${asOf}, ${knowledge}.`
+          : `A what-if on version ${header.version} of ${asOf}. Green is simulated; “was” marks a value from before the actions.`}
+      </span>
+      <button type="button" onClick={() => store.showLive()}>
+        Return to live
+      </button>
+    </div>
+  );
+}
+
+function AlertBanner({ title, text }: { title: string; text: string }) {
+  return (
+    <div class="banner stale" role="alert">
+      <strong>{`⚠ ${title}`}</strong>
+      <span>{text}</span>
+    </div>
+  );
+}
+
+/** What the version lacks. A past view has the banners that the version had when it was shown. */
+function TrustBanners({ store, picture: { mode, header } }: ViewProps) {
+  const [asOfMs, isLive] = [header.as_of_us / 1000, mode.kind === "live"];
+  const asOf = formatDateTime(asOfMs);
   if (store.isStale) {
-    return (
-      <div class="banner stale" role="alert">
-        <strong>⚠ STALE</strong>
-        <span>{`This picture cannot be confirmed as current. It shows ${asOf}. Do not switch on it.`}</span>
-      </div>
-    );
+    const text = `This picture cannot be confirmed as current. It shows ${asOf}. Do not switch on it.`;
+    return <AlertBanner title="STALE" text={text} />;
   }
-  if (store.isTelemetryLost) {
-    return (
-      <div class="banner stale" role="alert">
-        <strong>⚠ NO TELEMETRY</strong>
-        <span>{`${header.silent_areas.length} of ${store.model.areaCount} areas have lost their telemetry. What is unknown may be live or dead, open or closed.`}</span>
-      </div>
-    );
-  }
+  const requestedTimeMs = (mode.kind === "history" && mode.requestedTimeMs) || asOfMs;
+  const ageS = (requestedTimeMs - asOfMs) / 1000;
+  const suffix = isLive ? "" : " THEN";
   return (
     <>
-      <AreaBanner store={store} areas={header.stale_areas} state="STALE" text="no current estimate." />
-      <AreaBanner
-        store={store}
-        areas={header.silent_areas}
-        state="SILENT"
-        text="most gateways are silent, or no voltage is known."
-      />
+      {ageS > STALE_AFTER_S && (
+        <AlertBanner
+          title={store.isPublished ? "STALE THEN" : "NOT YET KNOWN"}
+          text={`This is not the grid at ${formatDateTime(requestedTimeMs)}: version ${header.version} ends ${formatDuration(ageS)} earlier.`}
+        />
+      )}
+      <AreaBanner store={store} areas={store.staleAreas} state="STALE" suffix={suffix} text="no current estimate." />
+      {store.isTelemetryLost ? (
+        <AlertBanner
+          title={`NO TELEMETRY${suffix}`}
+          text={`${store.silentAreas.length} of ${store.model.areaCount} areas ${isLive ? "have" : "had"} lost their telemetry. What is unknown may be live or dead, open or closed.`}
+        />
+      ) : (
+        <AreaBanner
+          store={store}
+          areas={store.silentAreas}
+          state="SILENT"
+          suffix={suffix}
+          text="most gateways are silent, or no voltage is known."
+        />
+      )}
     </>
+  );
+}
+
+function DraftBanners({ store }: { store: Store }) {
+  return [...store.overrideDrafts].map(
+    ([key, { description, element, isShown }]) =>
+      !isShown && (
+        <div key={key} class="banner" role="status">
+          <span>{`Your ${description} has not been logged. Its text is kept.`}</span>
+          {element && (
+            <button
+              type="button"
+              onClick={() => {
+                store.showLive();
+                store.reveal(element);
+              }}
+            >
+              Continue
+            </button>
+          )}
+          <button type="button" onClick={() => store.overrideDrafts.delete(key) && store.update()}>
+            Discard
+          </button>
+        </div>
+      ),
   );
 }
 
@@ -163,17 +212,17 @@ export function Banners({ store }: { store: Store }) {
   return (
     <div class="banners">
       {store.picture && <ModeBanner store={store} picture={store.picture} />}
+      {store.picture && <TrustBanners store={store} picture={store.picture} />}
+      <DraftBanners store={store} />
       {store.picture?.mode.kind === "simulation" && (
         <SimulationWarnings store={store} job={store.picture.mode.simulation.job} />
       )}
       {store.loading && (
         <div class="banner" role="status">
           <span>{`${store.loading}…`}</span>
-          {!store.pendingJob && (
-            <button type="button" onClick={() => store.stopLoading()}>
-              Stop waiting
-            </button>
-          )}
+          <button type="button" onClick={() => store.stopLoading()}>
+            Stop waiting
+          </button>
         </div>
       )}
       {store.isSigningOut && (

@@ -4,11 +4,24 @@ import { useEffect, useLayoutEffect, useState } from "preact/hooks";
 import type { Difference } from "../data/analysis";
 import { showHistory, showTime } from "../actions/history";
 import { type Analog, BranchColumn, BusColumn, getAnalog, Label, LABEL_NAMES } from "../data/state";
-import { formatNumber } from "../format";
+import { formatNumber, type Unit } from "../format";
 import { describePosition, Marker, Note, Row, Section, type ViewProps } from "./common";
 import { MoreRanked } from "./lists";
 
 const TIME_STEPS = { "−10 min": -600, "−1 min": -60, "−10 s": -10, "+10 s": 10, "+1 min": 60 };
+
+/** The prefix and the unit of each compared column. */
+const BUS_QUANTITIES: Record<number, [string, Unit]> = {
+  [BusColumn.voltage]: ["", "pu"],
+  [BusColumn.pInjection]: ["", "MW"],
+  [BusColumn.qInjection]: ["", "Mvar"],
+};
+const BRANCH_QUANTITIES: Record<number, [string, Unit]> = {
+  [BranchColumn.pFrom]: ["", "MW"],
+  [BranchColumn.qFrom]: ["", "Mvar"],
+  [BranchColumn.pTo]: ["to end ", "MW"],
+  [BranchColumn.qTo]: ["to end ", "Mvar"],
+};
 
 type VersionRange = [first: number, last: number];
 
@@ -69,20 +82,19 @@ function VersionSlider(props: {
 function DifferenceRow({
   store,
   picture: { state },
-  difference: { element, before },
+  difference: { element, column, before },
 }: ViewProps & { difference: Difference }) {
   const { kind, index } = element;
   const describe = ({ value, label }: Pick<Analog, "value" | "label">) => {
     if (label === Label.unknown) return "unknown";
     if (kind === "breaker") return describePosition(value);
-    return kind === "bus" ? `${formatNumber(value, "pu")} pu` : `${formatNumber(value, "MW")} MW`;
+    const [name, unit] = (kind === "bus" ? BUS_QUANTITIES : BRANCH_QUANTITIES)[column];
+    return `${name}${formatNumber(value, unit)} ${unit}`;
   };
   const after =
     kind === "breaker"
       ? { value: state.breakers.position[index], label: state.breakers.label[index] }
-      : kind === "bus"
-        ? getAnalog(state.buses, index, BusColumn.voltage)
-        : getAnalog(state.branches, index, BranchColumn.pFrom);
+      : getAnalog(kind === "bus" ? state.buses : state.branches, index, column);
   const detail = `was shown as ${describe(before)}${before.label ? `, ${LABEL_NAMES[before.label]}` : ""}`;
   return (
     <Row store={store} element={element} icon={<Marker name="revised" />} detail={detail}>
@@ -115,7 +127,10 @@ export function HistoryPanel(view: ViewProps) {
   const skipped = useSkippedRanges(view, latestVersion);
   const isRevised = header.version !== shownVersion;
   const asOfMs = header.as_of_us / 1000;
-  const timeMs = (mode.kind === "history" && mode.requestedTimeMs) || asOfMs;
+  const requestedTimeMs = mode.kind === "history" ? mode.requestedTimeMs : undefined;
+  const timeMs = requestedTimeMs ?? asOfMs;
+  const showKnowledge = (knownVersion: number) => showHistory(store, shownVersion, knownVersion, requestedTimeMs);
+  const isComparable = mode.kind === "history" && mode.baseline?.header.model_hash === header.model_hash;
   const formatTime = () => new Date(timeMs).toISOString().slice(0, 19);
   const [typedTime, setTypedTime] = useState(formatTime);
   useLayoutEffect(() => setTypedTime(formatTime()), [mode.kind !== "live" && timeMs]);
@@ -129,7 +144,7 @@ export function HistoryPanel(view: ViewProps) {
               type="button"
               class="small"
               disabled={seconds > 0 && mode.kind === "live"}
-              onClick={() => moveTo(timeMs + 1000 * seconds)}
+              onClick={() => moveTo((store.loadingTimeMs ?? timeMs) + 1000 * seconds)}
             >
               {title}
             </button>
@@ -171,14 +186,10 @@ export function HistoryPanel(view: ViewProps) {
       {mode.kind === "history" && (
         <Section title="What is known about it">
           <div class="segmented" role="group">
-            <button type="button" aria-pressed={!isRevised} onClick={() => showHistory(store, shownVersion)}>
+            <button type="button" aria-pressed={!isRevised} onClick={() => showKnowledge(shownVersion)}>
               As shown then
             </button>
-            <button
-              type="button"
-              aria-pressed={isRevised}
-              onClick={() => showHistory(store, shownVersion, latestVersion)}
-            >
+            <button type="button" aria-pressed={isRevised} onClick={() => showKnowledge(latestVersion)}>
               As known now
             </button>
           </div>
@@ -189,23 +200,28 @@ export function HistoryPanel(view: ViewProps) {
               max={latestVersion}
               value={header.version}
               skipped={skipped}
-              onCommit={(version) => showHistory(store, shownVersion, version)}
+              onCommit={showKnowledge}
             />
           </div>
           <Note>A later version includes the readings that arrived late.</Note>
         </Section>
       )}
       {mode.kind === "history" && <ShareLink />}
-      {isRevised && (
+      {isRevised && !isComparable && (
+        <Section title="Revised since it was shown">
+          <Note>The grid model changed after the version that was shown, so the two are not compared.</Note>
+        </Section>
+      )}
+      {isComparable && (
         <Section title="Revised since it was shown" count={differences.count}>
           {differences.items.map((difference) => (
             <DifferenceRow {...view} difference={difference} />
           ))}
           <MoreRanked store={store} ranking={differences} />
-          {!differences.count && <Note>No late reading has changed anything.</Note>}
+          {!differences.count && <Note>No position, voltage, flow or injection differs from what was shown.</Note>}
           <Note>
-            Listed is what new evidence changed: breaker positions, and voltages and active flows that moved by over 3
-            sigma or became known.
+            Listed are the positions that differ, and the voltages, flows and injections that moved by over 3 sigma or
+            became known or unknown. Late readings cause that, and so can a new estimate from the same readings.
           </Note>
         </Section>
       )}

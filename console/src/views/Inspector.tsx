@@ -1,8 +1,10 @@
 /** Everything that the displayed version says about the selected element, and what can be done with it. */
 
 import type { ElementRef } from "../data/model";
+import { fetchElementSensors, findRejectionReason } from "../data/sensors";
 import {
   type Analog,
+  type Breaker,
   BranchColumn,
   BusColumn,
   Evidence,
@@ -13,7 +15,15 @@ import {
   POSITION_NAMES,
   REASON_NO_EVIDENCE,
 } from "../data/state";
-import { EVIDENCE_TEXTS, formatDateTime, formatDuration, formatNumber, REASON_TEXTS, type Unit } from "../format";
+import {
+  EVIDENCE_TEXTS,
+  formatDateTime,
+  formatDuration,
+  formatNumber,
+  REASON_TEXTS,
+  REJECTION_TEXTS,
+  type Unit,
+} from "../format";
 import {
   AnalogValue,
   BreakerSymbol,
@@ -26,6 +36,7 @@ import {
 } from "./common";
 import { BusRow, type DetailProps, EndRow } from "./elementRows";
 import { GatewayDetails } from "./Gateway";
+import { useLoaded } from "./loading";
 import { CrewReportSection, SensorSection } from "./Overrides";
 import { ProvenanceSection } from "./Provenance";
 import { SettingSection } from "./Settings";
@@ -133,13 +144,22 @@ function BranchDetails({ index, ...view }: DetailProps) {
   );
 }
 
+/** The estimator contradicts a report on many kinds of evidence, of which these flows are only one. */
+function describeConflict(reportedPosition: number, isFlowKnown: boolean, hasFlow: boolean): string {
+  const report = `the reported position (${POSITION_NAMES[reportedPosition]})`;
+  if (hasFlow && reportedPosition === Position.open) return `These flows CONTRADICT ${report}.`;
+  const flows = !isFlowKnown ? "are unknown" : hasFlow ? "agree with it" : "are zero, which either position allows";
+  return `Readings nearby CONTRADICT ${report}. The flows here ${flows}. Check the voltages and the other end below.`;
+}
+
 /** Says whether the flows through a breaker support its position. */
-function judgeFlows(position: number, flags: number, flows: Analog[]): { text: string; isWarning: boolean } {
-  if (flags & Flag.conflict) return { text: "The flows CONTRADICT the reported position.", isWarning: true };
-  if (flows.every((flow) => flow.label === Label.unknown)) {
-    return { text: "The flows are unknown, so nothing checks the position.", isWarning: true };
-  }
+function judgeFlows(breaker: Breaker, flows: Analog[]): { text: string; isWarning: boolean } {
+  const { position, flags, lastReportPosition } = breaker;
+  const isFlowKnown = flows.some((flow) => flow.label !== Label.unknown);
   const hasFlow = flows.some((flow) => Math.abs(flow.value) > FLOW_SIGNIFICANCE * flow.sigma);
+  if (flags & Flag.conflict)
+    return { text: describeConflict(lastReportPosition, isFlowKnown, hasFlow), isWarning: true };
+  if (!isFlowKnown) return { text: "The flows are unknown, so nothing checks the position.", isWarning: true };
   if (position !== Position.open && position !== Position.closed) {
     return { text: "The position is not confirmed. Do not infer it from these flows.", isWarning: true };
   }
@@ -159,6 +179,18 @@ function judgeFlows(position: number, flags: number, flows: Analog[]): { text: s
     : { text: "The estimated flow agrees with a closed breaker. No sensor measures it here.", isWarning: false };
 }
 
+/** The evidence does not say why a status is unusable. The rejections of its sensors do. */
+function UnusableTelemetry({ store: { api, model }, picture, index }: DetailProps) {
+  const loaded = useLoaded(model.document.model_hash, () =>
+    fetchElementSensors(api, model, { kind: "breaker", index }),
+  );
+  const reasons = (loaded.value ?? []).flatMap(({ kind, sensor_index }) => {
+    const reason = kind === "breaker" ? findRejectionReason(picture.rejectionPairs, sensor_index) : undefined;
+    return reason === undefined ? [] : [REJECTION_TEXTS[reason]];
+  });
+  return <>{[...new Set(reasons)].join("; ") || EVIDENCE_TEXTS[Evidence.unusable]}</>;
+}
+
 function BreakerDetails({ index, ...view }: DetailProps) {
   const { store, picture } = view;
   const { model } = store;
@@ -166,7 +198,7 @@ function BreakerDetails({ index, ...view }: DetailProps) {
   const end = model.getBreakerEnd(index);
   const columns = end & 1 ? [BranchColumn.pTo, BranchColumn.qTo] : [BranchColumn.pFrom, BranchColumn.qFrom];
   const [p, q] = columns.map((column) => getAnalog(picture.state.branches, end >> 1, column));
-  const verdict = judgeFlows(breaker.position, breaker.flags, [p, q]);
+  const verdict = judgeFlows(breaker, [p, q]);
   const isOverride = (breaker.flags & Flag.override) !== 0;
   const gateway: ElementRef = { kind: "gateway", index: model.document.breakers.gateway_index[index] };
   const isSimulated = breaker.label === Label.simulated;
@@ -214,7 +246,17 @@ function BreakerDetails({ index, ...view }: DetailProps) {
             </button>
           </dd>
           <dt>Telemetry</dt>
-          <dd>{hasAged ? "expired" : isOverdue ? "overdue" : EVIDENCE_TEXTS[breaker.evidence]}</dd>
+          <dd>
+            {hasAged ? (
+              "expired"
+            ) : isOverdue ? (
+              "overdue"
+            ) : breaker.evidence === Evidence.unusable ? (
+              <UnusableTelemetry {...view} index={index} />
+            ) : (
+              EVIDENCE_TEXTS[breaker.evidence]
+            )}
+          </dd>
           <dt>Last report</dt>
           <dd>
             {breaker.lastReportTimeMs
@@ -308,7 +350,13 @@ export function Inspector({ element, ...view }: ViewProps & { element: ElementRe
           ✕
         </button>
       </div>
-      {store.isAreaStale(area) && <p class="callout alarm">⚠ These values are stale.</p>}
+      {store.isAreaStale(area) && (
+        <p class="callout alarm">
+          {view.picture.mode.kind === "live"
+            ? "⚠ These values are stale."
+            : "⚠ This area had no estimate in this version."}
+        </p>
+      )}
       {view.picture.mode.kind !== "live" && (
         <p class="callout past">
           {view.picture.stepCount

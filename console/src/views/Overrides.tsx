@@ -1,8 +1,8 @@
 /** Entering, listing and withdrawing crew reports and sensor suppressions. */
 
-import { useRef, useState } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { ElementRef } from "../data/model";
-import { fetchSensors, findSensorElement, type SensorInfo } from "../data/sensors";
+import { fetchElementSensors, findRejectionReason, findSensorElement, type SensorInfo } from "../data/sensors";
 import { Evidence, Flag, Label, POSITION_NAMES } from "../data/state";
 import { formatCode, formatDateTime, REJECTION_TEXTS } from "../format";
 import type { Store } from "../store";
@@ -42,20 +42,45 @@ interface FormProps {
   store: Store;
   kind: OverrideKind;
   sensorId: string;
+  /** The one whose inspector has this form. */
+  element?: ElementRef;
   /** The override that is in force. The form refers to the one that was when it opened. */
   current?: Override;
   isWithdrawal?: boolean;
   onClose(): void;
 }
 
-function OverrideForm({ store, kind, sensorId, current, isWithdrawal, onClose }: FormProps) {
+function getDraftKey(kind: OverrideKind, sensorId: string, isWithdrawal = false): string {
+  return `${kind} ${isWithdrawal} ${sensorId}`;
+}
+
+function OverrideForm({ store, kind, sensorId, element, current, isWithdrawal, onClose }: FormProps) {
+  const [drafts, draftKey] = [store.overrideDrafts, getDraftKey(kind, sensorId, isWithdrawal)];
+  const formElement = useRef<HTMLFormElement>(null);
+  useLayoutEffect(() => {
+    const setShown = (isShown: boolean) => {
+      if (!drafts.has(draftKey)) return;
+      drafts.get(draftKey)!.isShown = isShown;
+      store.update();
+    };
+    for (const [name, value] of Object.entries(drafts.get(draftKey)?.fields ?? {})) {
+      (formElement.current!.elements.namedItem(name) as HTMLInputElement).value = value;
+    }
+    setShown(true);
+    return () => setShown(false);
+  }, [draftKey]);
+  const saveDraft = () => {
+    const subject = isWithdrawal ? "withdrawal" : kind === "suppression" ? "suppression" : "crew report";
+    const fields = Object.fromEntries(new FormData(formElement.current!)) as Record<string, string>;
+    drafts.set(draftKey, { description: `${subject} for ${sensorId}`, element, fields, isShown: true });
+  };
   const [error, setError] = useCommandError(store, `override of ${sensorId}`);
   // A request that has been sent cannot be recalled, so Cancel is offered only before.
   const [phase, setPhase] = useState<"editing" | "preparing" | "sent">("editing");
   const isCancelled = useRef(false);
   const [seen, setSeen] = useState(current);
   const newer = phase === "editing" && current?.created_at !== seen?.created_at ? current : undefined;
-  const [duration, setDuration] = useState(String(DEFAULT_DURATION_S));
+  const [duration, setDuration] = useState(drafts.get(draftKey)?.fields.duration ?? String(DEFAULT_DURATION_S));
   const isReport = kind === "breaker_position" && !isWithdrawal;
   const submit = async (form: FormData) => {
     const { time } = await store.api.getJson<{ time: string }>("/v1/time");
@@ -74,12 +99,22 @@ function OverrideForm({ store, kind, sensorId, current, isWithdrawal, onClose }:
   return (
     <form
       class="form callout manual"
+      ref={formElement}
+      onInput={saveDraft}
       onSubmit={(event) => {
         event.preventDefault();
         if (phase !== "editing" || newer) return;
         setPhase("preparing");
+        // Until a request fails, it cannot be said that the draft has not been logged.
+        drafts.delete(draftKey);
         submit(new FormData(event.currentTarget))
-          .then(() => isCancelled.current || onClose(), setError)
+          .then(
+            () => isCancelled.current || onClose(),
+            (failure: Error) => {
+              if (formElement.current) saveDraft();
+              setError(failure);
+            },
+          )
           .finally(() => setPhase("editing"));
       }}
     >
@@ -130,6 +165,7 @@ function OverrideForm({ store, kind, sensorId, current, isWithdrawal, onClose }:
           disabled={phase === "sent"}
           onClick={() => {
             isCancelled.current = true;
+            drafts.delete(draftKey);
             onClose();
           }}
         >
@@ -159,7 +195,7 @@ function describeEffect({ store, picture }: ViewProps, override: Override): [tag
     element.index,
     store.ageS,
   );
-  if (evidence === Evidence.override && flags & Flag.conflict) return ["overruled", "The flows contradict it."];
+  if (evidence === Evidence.override && flags & Flag.conflict) return ["overruled", "Other readings contradict it."];
   if (label !== Label.unknown && flags & Flag.override) return ["applied"];
   const reported = POSITION_NAMES[lastReportPosition];
   if (evidence === Evidence.conflict)
@@ -172,8 +208,10 @@ function describeEffect({ store, picture }: ViewProps, override: Override): [tag
 function OverrideCard({ override, onChange, ...view }: ViewProps & { override: Override; onChange(): void }) {
   const { store } = view;
   const [effect, explanation] = describeEffect(view, override);
-  const [isWithdrawing, setIsWithdrawing] = useState(false);
   const { kind, sensor, position, author, reason, created_at, expires_at } = override;
+  const [isWithdrawing, setIsWithdrawing] = useState(
+    store.overrideDrafts.has(getDraftKey(kind, sensor.sensor_id, true)),
+  );
   const close = () => {
     setIsWithdrawing(false);
     onChange();
@@ -201,6 +239,7 @@ function OverrideCard({ override, onChange, ...view }: ViewProps & { override: O
           store={store}
           kind={kind}
           sensorId={sensor.sensor_id}
+          element={findSensorElement(store.model, sensor)}
           current={override}
           isWithdrawal
           onClose={close}
@@ -212,9 +251,9 @@ function OverrideCard({ override, onChange, ...view }: ViewProps & { override: O
 
 export function CrewReportSection({ breaker, ...view }: ViewProps & { breaker: number }) {
   const { store } = view;
-  const [isEditing, setIsEditing] = useState(false);
   const overrides = useOverrides(store);
   const breakerId = store.model.getId({ kind: "breaker", index: breaker });
+  const [isEditing, setIsEditing] = useState(store.overrideDrafts.has(getDraftKey("breaker_position", breakerId)));
   const report = overrides.value?.find(
     ({ kind, sensor }) => kind === "breaker_position" && sensor.sensor_id === breakerId,
   );
@@ -230,7 +269,14 @@ export function CrewReportSection({ breaker, ...view }: ViewProps & { breaker: n
       </LoadedContent>
       {canOverride(store) &&
         (isEditing ? (
-          <OverrideForm store={store} kind="breaker_position" sensorId={breakerId} current={report} onClose={close} />
+          <OverrideForm
+            store={store}
+            kind="breaker_position"
+            sensorId={breakerId}
+            element={{ kind: "breaker", index: breaker }}
+            current={report}
+            onClose={close}
+          />
         ) : (
           <button type="button" onClick={() => setIsEditing(true)}>
             Enter a crew report
@@ -240,65 +286,54 @@ export function CrewReportSection({ breaker, ...view }: ViewProps & { breaker: n
   );
 }
 
-function findRejectionReason(rejectionPairs: Int32Array, sensorIndex: number): number | undefined {
-  for (let offset = 0; offset < rejectionPairs.length; offset += 2) {
-    if (rejectionPairs[offset] === sensorIndex) return rejectionPairs[offset + 1];
-  }
-  return undefined;
-}
-
 export function SensorSection({ store, picture, element }: ViewProps & { element: ElementRef }) {
   const { model, api } = store;
-  const [editedId, setEditedId] = useState<string>();
+  const editedIds = useRef(new Set<string>()).current;
   const overrides = useOverrides(store);
-  const sensors = useLoaded(model.document.model_hash, async () => {
-    if (element.kind === "bus") return fetchSensors(api, model, { bus_id: model.getId(element) });
-    const end = element.kind === "breaker" ? model.getBreakerEnd(element.index) : undefined;
-    const branch_id = model.document.branches.id[end === undefined ? element.index : end >> 1];
-    const all = await fetchSensors(api, model, { branch_id });
-    return all.filter(({ side }) => end === undefined || side === (end & 1 ? "to" : "from"));
-  });
-  const close = () => {
-    setEditedId(undefined);
-    overrides.reload();
-  };
+  const sensors = useLoaded(model.document.model_hash, () => fetchElementSensors(api, model, element));
   const renderSensor = ({ sensor_id, sensor_index, kind, side }: SensorInfo) => {
     const suppression = overrides.value?.find(
       (item) => item.kind === "suppression" && item.sensor.sensor_id === sensor_id,
     );
-    if (suppression)
-      return (
-        <OverrideCard
-          key={sensor_id}
-          store={store}
-          picture={picture}
-          override={suppression}
-          onChange={overrides.reload}
-        />
-      );
     const reason = findRejectionReason(picture.rejectionPairs, sensor_index);
+    if (store.overrideDrafts.has(getDraftKey("suppression", sensor_id))) editedIds.add(sensor_id);
+    const close = () => {
+      editedIds.delete(sensor_id);
+      overrides.reload();
+    };
     return (
       <div key={sensor_id}>
-        <div class="item">
-          <div>
-            <span>
-              {sensor_id} <small>{`${formatCode(kind)}${side ? `, ${side} end` : ""}`}</small>
-            </span>
-            {reason !== undefined && <span class="tag warning">{`rejected: ${REJECTION_TEXTS[reason]}`}</span>}
+        {suppression ? (
+          <OverrideCard store={store} picture={picture} override={suppression} onChange={overrides.reload} />
+        ) : (
+          <div class="item">
+            <div>
+              <span>
+                {sensor_id} <small>{`${formatCode(kind)}${side ? `, ${side} end` : ""}`}</small>
+              </span>
+              {reason !== undefined && <span class="tag warning">{`rejected: ${REJECTION_TEXTS[reason]}`}</span>}
+            </div>
+            {canOverride(store) && (
+              <button
+                type="button"
+                class="small"
+                aria-label={`Suppress ${sensor_id}`}
+                onClick={() => editedIds.add(sensor_id) && store.update()}
+              >
+                Suppress
+              </button>
+            )}
           </div>
-          {canOverride(store) && (
-            <button
-              type="button"
-              class="small"
-              aria-label={`Suppress ${sensor_id}`}
-              onClick={() => setEditedId(sensor_id)}
-            >
-              Suppress
-            </button>
-          )}
-        </div>
-        {editedId === sensor_id && (
-          <OverrideForm store={store} kind="suppression" sensorId={sensor_id} onClose={close} />
+        )}
+        {editedIds.has(sensor_id) && canOverride(store) && (
+          <OverrideForm
+            store={store}
+            kind="suppression"
+            sensorId={sensor_id}
+            element={element}
+            current={suppression}
+            onClose={close}
+          />
         )}
       </div>
     );

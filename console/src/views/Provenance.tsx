@@ -3,7 +3,7 @@
 import { useEffect, useState } from "preact/hooks";
 import { formatMicroseconds } from "../data/history";
 import type { ElementRef } from "../data/model";
-import { STALE_AFTER_S } from "../data/update";
+import { STALE_AFTER_S, type UpdateHeader } from "../data/update";
 import { formatCode, formatDuration } from "../format";
 import { Note, Section, type ViewProps } from "./common";
 import { growLimit, More } from "./lists";
@@ -85,12 +85,12 @@ function LateReadingSection({
   store,
   picture: { header },
   area,
-  shownVersion,
-}: ViewProps & { area: number; shownVersion: number }) {
+  shown,
+}: ViewProps & { area: number; shown: UpdateHeader }) {
   const [limit, setLimit] = useState(INITIAL_LATE_READING_COUNT);
   const query = {
-    time: formatMicroseconds(header.as_of_us),
-    from_version: shownVersion,
+    time: formatMicroseconds(Math.min(header.as_of_us, shown.as_of_us)),
+    from_version: shown.version,
     to_version: header.version,
     areas: area,
   };
@@ -124,7 +124,7 @@ export function ProvenanceSection({ element, ...view }: ViewProps & { element: E
   const [isOpen, setIsOpen] = useState(false);
   const { mode } = view.picture;
   if (mode.kind === "history" && mode.baseline) {
-    return <LateReadingSection {...view} area={view.store.model.getArea(element)} shownVersion={mode.shownVersion} />;
+    return <LateReadingSection {...view} area={view.store.model.getArea(element)} shown={mode.baseline.header} />;
   }
   return (
     <Section title="Readings">

@@ -1,4 +1,4 @@
-/** The settings of the selected element, and the settings whose sensors contradict the flows. */
+/** The settings of the selected element, and the settings whose reports other readings contradict. */
 
 import type { ElementRef } from "../data/model";
 import { selectSettings, type Setting, SettingKind } from "../data/settings";
@@ -54,7 +54,7 @@ export function SettingSection({ store, picture, element }: ViewProps & { elemen
       {settings
         .filter(({ flags }) => flags & Flag.conflict)
         .map((setting) => (
-          <p class="callout warning">{`${describeReport(setting)}, which the flows CONTRADICT.`}</p>
+          <p class="callout warning">{`${describeReport(setting)}, which other readings CONTRADICT.`}</p>
         ))}
     </Section>
   );
@@ -64,7 +64,7 @@ export function SettingConflictSection({ store, picture }: ViewProps) {
   const settings = selectSettings(store.model, picture.settings, (_, flags) => (flags & Flag.conflict) !== 0);
   if (!settings.length) return null;
   return (
-    <Section title="Settings that contradict flows" count={settings.length}>
+    <Section title="Contradicted settings" count={settings.length}>
       <List items={settings} limit={INITIAL_CONFLICT_COUNT}>
         {(setting) => (
           <Row

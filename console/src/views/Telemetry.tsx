@@ -155,7 +155,10 @@ export function TelemetryPanel(view: ViewProps) {
         </>
       ) : (
         <Section title="Gateways">
-          <Note>Gateway health is shown only in the live view.</Note>
+          {view.store.isPublished && (
+            <p>{`Silent in this version: ${formatCount(view.picture.header.silent_gateway_count)}`}</p>
+          )}
+          <Note>Each gateway's health is shown only in the live view.</Note>
         </Section>
       )}
       <RejectionSection key={view.picture.header.model_hash} {...view} />

@@ -7,6 +7,8 @@ import { formatCount } from "../format";
 import type { Store } from "../store";
 
 const MIN_GROWTH = 100;
+/** A pointer that has rested for this long is not about to click. */
+const HOLD_DURATION_MS = 1500;
 
 export function growLimit(limit: number): number {
   return limit + Math.max(limit, MIN_GROWTH);
@@ -57,9 +59,9 @@ export function List<T>({ items, limit: initialLimit, children }: ListProps<T>) 
 }
 
 /**
- * Keeps the positions of `items` while the pointer is on them, so that a row cannot move away from a click. Items that
- * enter meanwhile are never left out: they follow the held ones. One that leaves keeps its space. If a row's height
- * changes all the same, and moves another button under a resting pointer, the next click has no effect.
+ * Keeps the positions of `items` while the pointer moves on them, so that a row cannot move away from a click. Items
+ * that enter meanwhile follow the held ones, under a notice, and one that leaves keeps its space. If another button
+ * moves under a resting pointer, the next click has no effect.
  */
 export function HeldOrder<T>(props: {
   items: T[];
@@ -72,18 +74,27 @@ export function HeldOrder<T>(props: {
   /** In the displayed order. */
   const heights = useRef(new Map<string | number, number>()).current;
   const aim = useRef<{ x: number; y: number; button: Element | null } | undefined>(undefined);
+  const releaseTimer = useRef(0);
   const itemsByKey = new Map(items.map((item) => [getKey(item), item]));
   if (!isHeld) heights.clear();
   for (const key of itemsByKey.keys()) if (!heights.has(key)) heights.set(key, 0);
   const keys = [...heights.keys()];
+  const isReordered = keys.filter((key) => itemsByKey.has(key)).some((key, index) => key !== getKey(items[index]));
   useLayoutEffect(() => {
     if (!isHeld) return;
-    keys.forEach((key, index) => heights.set(key, list.current!.children[index].getBoundingClientRect().height));
+    keys.forEach((key, index) => heights.set(key, list.current!.children[index + 1].getBoundingClientRect().height));
   });
+  const hold = () => {
+    clearTimeout(releaseTimer.current);
+    releaseTimer.current = window.setTimeout(() => setIsHeld(false), HOLD_DURATION_MS);
+    setIsHeld(true);
+  };
   const findButton = ({ target }: Event) => (target as Element).closest("button");
   const recordAim = (event: PointerEvent) => {
     const { clientX: x, clientY: y } = event;
-    if (x !== aim.current?.x || y !== aim.current.y) aim.current = { x, y, button: findButton(event) };
+    if (x === aim.current?.x && y === aim.current.y) return;
+    aim.current = { x, y, button: findButton(event) };
+    hold();
   };
   const checkAim = (event: MouseEvent) => {
     const isKeyboard = event.detail === 0;
@@ -95,7 +106,6 @@ export function HeldOrder<T>(props: {
   return (
     <div
       ref={list}
-      onPointerEnter={() => setIsHeld(true)}
       onPointerLeave={() => {
         aim.current = undefined;
         setIsHeld(false);
@@ -105,6 +115,9 @@ export function HeldOrder<T>(props: {
       onWheel={() => (aim.current = undefined)}
       onClickCapture={checkAim}
     >
+      <div class="held-order">
+        {isReordered && <span role="status">Out of order while the pointer moves: new rows are last</span>}
+      </div>
       {keys.map((key) => (
         <div key={key} style={{ height: itemsByKey.has(key) ? undefined : `${heights.get(key)}px` }}>
           {itemsByKey.has(key) && children(itemsByKey.get(key)!)}
