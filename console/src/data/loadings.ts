@@ -25,10 +25,11 @@ export function computeLoadingBound(state: GridState, geometry: Geometry, branch
     if (!apparentMva) continue;
     let scale = 100 / geometry.ratingMva[branch];
     let sigmaMva = Math.hypot(...known.map(({ value, sigma }) => value * sigma)) / apparentMva;
-    if (geometry.ratingVoltage[branch] > 0) {
+    const ratingVoltage = geometry.ratingVoltage[2 * branch + side];
+    if (ratingVoltage >= 0) {
       const voltage = getAnalog(buses, geometry.endBus[2 * branch + side], BusColumn.voltage);
       const isKnown = isUsable(voltage) && voltage.value > 0;
-      scale *= geometry.ratingVoltage[branch] / (isKnown ? voltage.value : MAX_OPERATING_VOLTAGE_PU);
+      scale *= ratingVoltage / (isKnown ? voltage.value : MAX_OPERATING_VOLTAGE_PU);
       if (isKnown) sigmaMva = Math.hypot(sigmaMva, (apparentMva * voltage.sigma) / voltage.value);
     }
     bound.value = Math.max(bound.value, scale * apparentMva);

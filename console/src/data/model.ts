@@ -23,6 +23,7 @@ export interface ModelDocument {
     rating_mva: (number | null)[];
     /** Null unless the rating is a current. */
     rating_voltage_pu: (number | null)[];
+    to_rating_voltage_pu?: (number | null)[];
     is_from_closed: boolean[];
     is_to_closed: boolean[];
   };
@@ -57,7 +58,7 @@ export interface Geometry {
   isEndClosedInModel: Uint8Array;
   hasRating: Uint8Array;
   ratingMva: Float32Array;
-  /** NaN unless the rating is a current. */
+  /** For each end; NaN unless the rating is a current. */
   ratingVoltage: Float32Array;
   isBackbone: Uint8Array;
 }
@@ -154,7 +155,12 @@ export class GridModel {
       isEndClosedInModel,
       hasRating: new Uint8Array(branches.rating_mva.map((rating) => Number(rating !== null))),
       ratingMva: new Float32Array(branches.rating_mva.map((rating) => rating ?? NaN)),
-      ratingVoltage: new Float32Array(branches.rating_voltage_pu.map((voltage) => voltage ?? NaN)),
+      ratingVoltage: new Float32Array(
+        branches.id.flatMap((_, row) => {
+          const fromVoltage = branches.rating_voltage_pu[row] ?? NaN;
+          return [fromVoltage, branches.to_rating_voltage_pu?.[row] ?? fromVoltage];
+        }),
+      ),
       isBackbone: new Uint8Array(branches.from_bus_index.map((bus) => Number(buses.base_kv[bus] > backboneKv))),
     };
   }

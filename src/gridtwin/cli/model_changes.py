@@ -35,6 +35,7 @@ def apply_model(
     from gridtwin.rollout.overrides import OverrideGuard
     from gridtwin.rollout.successor import build_successor
     from gridtwin.runtime.config_file import load_config
+    from gridtwin.runtime.status import require_one_release
 
     config = load_config(config_path)
     notes: list[str] = []
@@ -64,6 +65,7 @@ def apply_model(
         if dry_run:
             typer.echo("Dry run: the model is valid, and nothing was changed")
             return
+        await require_one_release(config, cluster.peers, "change the model")
         await rollout.retry_request(lambda: cluster.registry.refresh_if_changed(cluster.store))
         memberships = await rollout.retry_request(lambda: fetch_memberships(cluster.store, config))
         activation = await rollout.apply_model(base, system, overrides)

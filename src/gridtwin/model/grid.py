@@ -12,6 +12,8 @@ from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64A
 
 UNLIMITED_MW = 1e9
 """A generator with this capacity at a slack bus is an external grid."""
+IMPORTER_REVISION = 1
+"""Increment it when a file that was accepted gives another grid, so that clusters ask for their model again."""
 
 
 def create_undeclared_column(row_count: int = 0) -> FloatArray:
@@ -86,9 +88,12 @@ class Branches:
     is_to_closed: BoolArray
     rating_voltage_pu: FloatArray = field(default_factory=create_undeclared_column)
     """Where the rating is a current: the voltage at which `rating_mva` equals it. NaN where the rating is a power."""
+    to_rating_voltage_pu: FloatArray = field(default_factory=create_undeclared_column)
+    """The to end's `rating_voltage_pu` where the ends' rated currents differ, else NaN. An end with 0 has no limit."""
 
     def __post_init__(self) -> None:
         expand_undeclared_column(self, "rating_voltage_pu", len(self))
+        expand_undeclared_column(self, "to_rating_voltage_pu", len(self))
 
     def __len__(self) -> int:
         return len(self.id)
@@ -268,6 +273,8 @@ class Grid:
     dependent_loads: DependentLoads = field(default_factory=create_empty_dependent_loads)
     compensators: Compensators = field(default_factory=create_empty_compensators)
     capability_curves: CapabilityCurves = field(default_factory=create_empty_capability_curves)
+    importer_revision: int = IMPORTER_REVISION
+    """0 for a stored model of release 0.4.0 or earlier."""
 
 
 def get_end_buses(grid: Grid) -> IndexArray:
@@ -275,11 +282,18 @@ def get_end_buses(grid: Grid) -> IndexArray:
     return np.column_stack([grid.branches.from_bus_index, grid.branches.to_bus_index])
 
 
+def get_end_rating_voltages(branches: Branches) -> FloatArray:
+    """Return `rating_voltage_pu` for both ends, with shape (2, branch_count)."""
+    from_pu, to_pu = branches.rating_voltage_pu, branches.to_rating_voltage_pu
+    return np.stack([from_pu, np.where(np.isnan(to_pu), from_pu, to_pu)])
+
+
 def compute_rated_flows(branches: Branches, apparent_mva: FloatArray, voltage_pu: FloatArray) -> FloatArray:
     """Return what `rating_mva` limits, from the power and the voltage at both ends, each of shape (2, branch_count).
 
     That is the larger end's apparent power or, where the rating is a current, its current expressed in MVA.
     """
-    is_current = (branches.rating_voltage_pu > 0) & (apparent_mva != 0)
-    scale = np.divide(branches.rating_voltage_pu, voltage_pu, out=np.ones_like(apparent_mva), where=is_current)
+    rating_voltage_pu = get_end_rating_voltages(branches)
+    is_current = (rating_voltage_pu >= 0) & (apparent_mva != 0)
+    scale = np.divide(rating_voltage_pu, voltage_pu, out=np.ones_like(apparent_mva), where=is_current)
     return np.asarray((apparent_mva * scale).max(axis=0))

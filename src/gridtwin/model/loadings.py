@@ -37,7 +37,7 @@ def compute_loading_bounds(system: System, state: State, areas: Sequence[int]) -
     power, power_sigma = np.nan_to_num(flows["value"]), np.nan_to_num(flows["sigma"])
     apparent_mva = np.hypot(power[:, 0], power[:, 1])
     divisor = np.where(apparent_mva > 0, apparent_mva, np.inf)
-    voltage_error = np.where(branches.rating_voltage_pu > 0, np.nan_to_num(voltage_sigma) / voltage_pu, 0)
+    voltage_error = np.where(branches.rating_voltage_pu >= 0, np.nan_to_num(voltage_sigma) / voltage_pu, 0)
     sigma_mva = np.hypot(np.linalg.norm(power * power_sigma, axis=1) / divisor, apparent_mva * voltage_error)
     for name, mva in (("value", apparent_mva), ("sigma", sigma_mva)):
         loadings[name][is_bound] = 100 * compute_rated_flows(branches, mva, voltage_pu) / branches.rating_mva

@@ -36,9 +36,10 @@ class _ArrayLayout(msgspec.Struct):
     offset: int
 
 
-class _Layout(msgspec.Struct):
+class _Layout(msgspec.Struct, omit_defaults=True):
     base_mva: float
     arrays: dict[str, _ArrayLayout]
+    importer_revision: int = 0
 
 
 class _Header(msgspec.Struct):
@@ -117,6 +118,7 @@ def load_system(path: str | os.PathLike[str]) -> System:
             # Copy-on-write arrays are writable, so Numba uses the same compiled kernels as for in-memory arrays.
             buffer = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
         values: dict[str, Any] = {"content_hash": manifest.content_hash, "grid.base_mva": manifest.layout.base_mva}
+        values["grid.importer_revision"] = manifest.layout.importer_revision
         for name, array in manifest.layout.arrays.items():
             values[name] = np.frombuffer(buffer, array.dtype, math.prod(array.shape), array.offset).reshape(array.shape)
         system: System = _construct_dataclass(System, values, "")
@@ -150,7 +152,7 @@ def _construct_dataclass(cls: Any, values: dict[str, Any], prefix: str) -> Any:
 
 
 def _serialize_system(system: System) -> tuple[_Layout, list[bytes | memoryview]]:
-    layout = _Layout(float(system.grid.base_mva), {})
+    layout = _Layout(float(system.grid.base_mva), {}, system.grid.importer_revision)
     chunks: list[bytes | memoryview] = []
     offset = 0
     for name, array in _iterate_arrays(system, ""):

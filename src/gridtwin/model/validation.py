@@ -127,6 +127,7 @@ def _validate_positions(grid: Grid) -> None:
 _OPTIONAL_FIELDS = {
     "rating_mva",
     "rating_voltage_pu",
+    "to_rating_voltage_pu",
     "voltage_setpoint_pu",
     "dc_line_number",
     "voltage_exponent",

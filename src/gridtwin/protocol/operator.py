@@ -100,6 +100,8 @@ class BranchColumns(msgspec.Struct):
     """A branch keeps its key through every model change, also if its ID is a row number that changes."""
     rating_voltage_pu: list[float | None] = []
     """If not null, the rating is a current: the one that carries `rating_mva` at this voltage."""
+    to_rating_voltage_pu: list[float | None] = []
+    """If not null, it replaces `rating_voltage_pu` at the to end. An end with 0 has no limit."""
 
 
 class BreakerColumns(msgspec.Struct):

@@ -97,6 +97,7 @@ def _describe_tables(system: System) -> dict[str, _Table]:
     }
     return {
         "base": _Table(np.zeros(1), np.array([b"power"]), {"base_mva": np.array([grid.base_mva])}, {}),
+        "importer": _Table(np.zeros(1), np.array([b"model"]), {"revision": np.array([grid.importer_revision])}, {}),
         "buses": _describe_table(
             buses,
             buses.id,

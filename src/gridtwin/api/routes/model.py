@@ -18,7 +18,7 @@ MAX_SENSOR_KEYS = 500
 
 SENSOR_BATCH_SIZE = 2000
 """Described in one step of the event loop."""
-MODEL_DOCUMENT_REVISION = 2
+MODEL_DOCUMENT_REVISION = 3
 """Part of the entity tag. Raise it with each new column, so that a browser replaces its cached copy."""
 
 routes = RouteTable("Model")

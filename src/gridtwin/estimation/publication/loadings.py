@@ -11,7 +11,7 @@ from gridtwin.model.tables import select_rows
 
 class CurrentLoadings:
     def __init__(self, model: Branches, first_branch: int, branch_count: int) -> None:
-        self._rows = np.flatnonzero(model.rating_voltage_pu[first_branch : first_branch + branch_count] > 0)
+        self._rows = np.flatnonzero(model.rating_voltage_pu[first_branch : first_branch + branch_count] >= 0)
         self._model = select_rows(model, first_branch + self._rows)
 
     def write_loadings(self, tables: Tables, tie_table: RecordArray, buses: RecordArray, branches: RecordArray) -> None:

@@ -71,11 +71,11 @@ class GridBuilder:
         ratio: _Column = 1,
         shift_deg: _Column = 0,
         rating_mva: _Column = np.nan,
-        is_rated_by_current: bool = False,
+        rating_voltage_pu: tuple[_Column, _Column] = (np.nan, np.nan),
     ) -> None:
         """Add pi-model branches. One without impedance, shunts or ratio becomes a coupler.
 
-        With `is_rated_by_current`, `rating_mva` is the rated current at the base voltage.
+        With `rating_voltage_pu`, each end's rating is the current that carries `rating_mva` at its voltage.
         """
 
         def expand_column(values: Any) -> FloatArray:
@@ -84,6 +84,7 @@ class GridBuilder:
         is_coupler = (impedance == 0) & (shunts[0] == 0) & (shunts[1] == 0) & (ratio == 1) & (shift_deg == 0)
         rating = expand_column(rating_mva)
         rating[(rating == 0) | (rating >= UNLIMITED_MW)] = np.nan
+        from_pu, to_pu = (np.where(np.isnan(rating), np.nan, expand_column(values)) for values in rating_voltage_pu)
         self._branches.append(
             Branches(
                 id=branch_id,
@@ -102,7 +103,8 @@ class GridBuilder:
                 rating_mva=rating,
                 is_from_closed=is_closed[0],
                 is_to_closed=is_closed[1],
-                rating_voltage_pu=np.where(is_rated_by_current & ~np.isnan(rating), 1.0, np.nan),
+                rating_voltage_pu=from_pu,
+                to_rating_voltage_pu=np.where(to_pu == from_pu, np.nan, to_pu),
             )
         )
 

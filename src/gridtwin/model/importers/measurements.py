@@ -44,6 +44,8 @@ class Model:
     """Whether line charging depends on a frequency that neither the file nor the user gave."""
     incomplete_branches: dict[int, str] | None = None
     """By ID, the out-of-service branches that lack a parameter, with a description. They must have no sensor."""
+    switch_ids: tuple[int, ...] = ()
+    """The branches that are switches, also if they have an impedance."""
 
 
 @dataclass(frozen=True)

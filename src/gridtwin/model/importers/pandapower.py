@@ -73,6 +73,7 @@ def parse_pandapower(document: dict[str, Any], frequency_hz: float | None = None
     return replace(
         _convert_measurements(grid, network),
         grid_notes=(*notes, *describe_missing_schedules(network)),
+        switch_ids=tuple(network.get_branch_ids("switch").tolist()),
         incomplete_branches=describe_incomplete_branches(network),
     )
 
@@ -122,7 +123,7 @@ def _add_lines(builder: GridBuilder, network: Network, frequency_hz: float) -> N
         impedance=ohm_per_km * length_km / parallel / base_kv**2,
         shunts=(shunt, shunt),
         rating_mva=3**0.5 * base_kv * rows.get_numbers("max_i_ka", np.nan) * parallel * rows.get_numbers("df", 1),
-        is_rated_by_current=True,
+        rating_voltage_pu=(1, 1),
     )
 
 
@@ -178,7 +179,7 @@ def _add_impedances_and_switches(builder: GridBuilder, network: Network) -> None
         * np.exp(1j * np.arctan2(1, network.options.switch_rx_ratio))
         / base_kv**2,
         rating_mva=3**0.5 * base_kv * rows.get_numbers("in_ka", np.nan),
-        is_rated_by_current=True,
+        rating_voltage_pu=(1, 1),
     )
 
 

@@ -20,7 +20,7 @@ _ID_BLOCKS = {"line": 0, "trafo": 1, "trafo3w": 2, "impedance": 5, "switch": 6}
 _SOLVER_OPTION = re.compile(
     "ac|algorithm|check_connectivity|copy_constraints_to_ppc|delta(_q)?|distributed_slack|enforce_p_lims|init.*|"
     "lightsim2grid|max_iteration|mode|numba|only_v_results|permc_spec|recycle|run_control|tdpf_.*|tolerance_.*|"
-    "trafo_loading|use_umfpack|v_debug"
+    "use_umfpack|v_debug"
 )
 """Options that choose how a power flow is solved or dispatched, and leave the network's equations unchanged."""
 
@@ -30,6 +30,7 @@ class Options(msgspec.Struct, forbid_unknown_fields=True):
 
     switch_rx_ratio: Annotated[float, msgspec.Meta(ge=0, le=1e12)] = 2.0
     trafo_model: Literal["t", "pi"] = "t"
+    trafo_loading: Literal["current", "power"] = "current"
     trafo3w_losses: Literal["hv", "mv", "lv", "star"] = "hv"
     calculate_voltage_angles: bool = True
     consider_line_temperature: bool = False

@@ -87,6 +87,7 @@ def _add_two_windings(builder: GridBuilder, rows: Records, options: Options, win
         _get_magnetizing_admittance(rows, rating) * parallel,
         rows.get_numbers("shift_degree", 0),
         rating * parallel * rows.get_numbers("df", 1),
+        [rows.get_positive_numbers(f"vn_{side}_kv") for side in ("hv", "lv")],
     )
 
 
@@ -108,7 +109,8 @@ def _add_three_windings(builder: GridBuilder, rows: Records, options: Options, w
     factor, is_at_star_point = _get_tap_factors(rows, "tap"), rows.get_flags("tap_at_star_point", False)
     for index, side in enumerate(WINDINGS):
         tap = np.where(rows.get_texts("tap_side") == side, factor, 1)
-        terminal_kv = rows.get_positive_numbers(f"vn_{side}_kv") * np.where(is_at_star_point, 1, tap)
+        rated_kv, no_limit = rows.get_positive_numbers(f"vn_{side}_kv"), np.zeros(len(rows))
+        terminal_kv = rated_kv * np.where(is_at_star_point, 1, tap)
         star_kv = rows.get_positive_numbers("vn_hv_kv") / np.where(is_at_star_point, tap, 1)
         impedance = avoid_zero_impedance(impedances[index], impedances)
         _add_windings(
@@ -120,6 +122,7 @@ def _add_three_windings(builder: GridBuilder, rows: Records, options: Options, w
             _get_magnetizing_admittance(rows, rating[index]) * (loss_side == side),
             rows.get_numbers(f"shift_{side}_degree", 0),
             rating[index],
+            [no_limit, rated_kv] if index else [rated_kv, no_limit],
         )
 
 
@@ -132,8 +135,12 @@ def _add_windings(
     magnetizing: ComplexArray,
     shift_deg: FloatArray,
     rating_mva: FloatArray,
+    rated_kv: Sequence[FloatArray],
 ) -> None:
-    """Add pi models or the pi equivalents of T models, given per unit on 1 MVA and the windings' tapped voltages."""
+    """Add pi models or the pi equivalents of T models, given per unit on 1 MVA and the windings' tapped voltages.
+
+    An end's rated current carries `rating_mva` at its `rated_kv`, which is 0 at a star point.
+    """
     from_kv, to_kv = (builder.buses.base_kv[bus] for bus in terminals.ends)
     turns, scale = voltage_kv[0] / voltage_kv[1], np.abs(voltage_kv[1] / to_kv) ** 2
     impedance = leakage[0] + leakage[1] + leakage[0] * leakage[1] * magnetizing
@@ -141,6 +148,7 @@ def _add_windings(
     shunts = (leakage[1] * shunt_per_leakage, leakage[0] * shunt_per_leakage)
     if options.trafo_model == "pi":
         impedance, shunts = leakage[0] + leakage[1], (magnetizing / scale / 2, magnetizing / scale / 2)
+    is_current = options.trafo_loading == "current"
     builder.add_branches(
         BranchKind.TRANSFORMER,
         terminals.id,
@@ -152,6 +160,7 @@ def _add_windings(
         ratio=np.abs(turns) * to_kv / from_kv,
         shift_deg=shift_deg * options.calculate_voltage_angles + np.angle(turns, deg=True),
         rating_mva=rating_mva,
+        rating_voltage_pu=(rated_kv[0] / from_kv, rated_kv[1] / to_kv) if is_current else (np.nan, np.nan),
     )
 
 

@@ -202,7 +202,7 @@ def _add_branches(builder: GridBuilder, tables: _Tables, frequency_hz: float) ->
                 ratio=ratio,
                 shift_deg=shift_deg,
                 rating_mva=rating,
-                is_rated_by_current=name == "line",
+                rating_voltage_pu=(1, 1) if name == "line" else (np.nan, np.nan),
             )
 
 

@@ -1,5 +1,6 @@
 """A partitioned system for a cluster, from the user's files."""
 
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -9,6 +10,7 @@ from gridtwin.model.assembly import build_system, choose_area_count
 from gridtwin.model.grid import Grid
 from gridtwin.model.importers import read_model
 from gridtwin.model.importers.measurements import Model
+from gridtwin.model.importers.switches import describe_ineffective_breakers, open_switches_at_their_sensors
 from gridtwin.model.sensors import ELEMENT_TYPES, ElementType, Sensors
 from gridtwin.model.storage import load_system
 from gridtwin.model.system import System
@@ -23,7 +25,7 @@ def read_model_with_sensors(model_path: Path, sensors_path: Path | None, frequen
     model = read_model(model_path, frequency_hz)
     if model.is_frequency_assumed:
         raise InvalidInputError(f"{model_path} states no frequency, and lines have capacitance; pass --frequency-hz")
-    incomplete_branches = model.incomplete_branches
+    incomplete_branches, switch_ids = model.incomplete_branches, model.switch_ids
     if sensors_path is not None:
         from gridtwin.model.importers.telemetry_csv import read_sensors  # Imports pyarrow.
 
@@ -39,7 +41,8 @@ def read_model_with_sensors(model_path: Path, sensors_path: Path | None, frequen
                 f"{model_path}: {incomplete_branches[min(branch_ids)]}; expected one, because the branch's sensors "
                 "can show it in service"
             )
-    return model
+    grid = open_switches_at_their_sensors(model.grid, model.sensors, switch_ids)
+    return replace(model, grid=grid, notes=model.notes + describe_ineffective_breakers(grid, model.sensors))
 
 
 def import_system(
