@@ -170,6 +170,16 @@ def test_a_conflict_without_flows_does_not_blame_them(page, field, system):
     expect(get_section(page, "Flows through it")).to_contain_text(re.compile(expected))
 
 
+def test_a_bus_behind_failed_inputs_is_reported_dead_and_treated_as_live(page, field, system):
+    """Only one gateway's exact zeros report the outage: every breaker stays closed."""
+    branch, bus = find_radial_branch(system)
+    statuses = (system.sensors.kind == SensorKind.BREAKER) & (system.sensors.element_index == branch)
+    field.forced_values = dict.fromkeys(statuses.nonzero()[0].tolist(), "closed")
+    field.open_branches([branch])
+    select_element(page, f"bus {system.grid.buses.id[bus]}")
+    expect(get_section(page, "State")).to_contain_text(re.compile("MAY BE ENERGIZED.*Treat it as live"))
+
+
 def log_override(scope, button):
     scope.get_by_label("Reason").fill("checked")
     click_button(scope, button)

@@ -11,7 +11,7 @@ from gridtwin.contingency.cascade import (
     BaseCase,
 )
 from gridtwin.contingency.case import Assumptions, Case
-from gridtwin.contingency.outcome_report import describe_units
+from gridtwin.contingency.outcome_report import MAX_NAMED_COUNT, describe_units
 from gridtwin.contingency.relevance import MIN_FLOW_CHANGE_PU, Relevance
 from gridtwin.contingency.statuses import StatusSource, UnitStatuses
 from gridtwin.contingency.voltage_response import has_voltage_response
@@ -101,6 +101,11 @@ def _describe_buses(result: wire.WhatIfResult, state: State, base: BaseCase, is_
         result.assumptions.append(
             f"{len(rows)} buses are energized or not as the assumed positions and statuses give; "
             f"{(~is_energized[rows]).sum()} are taken as de-energized, and {is_near[rows].sum()} are near the change."
+        )
+    if ids := base.case.grid.buses.id[is_near & (energized["reason"] == Reason.REPORTED_DEAD)].tolist():
+        result.warnings.append(
+            f"{len(ids)} buses near the change, such as {ids[:MAX_NAMED_COUNT]}, are only reported dead. They may be "
+            "energized, and their load is assumed."
         )
 
 

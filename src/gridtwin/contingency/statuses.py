@@ -109,8 +109,13 @@ class UnitStatuses:
         return self._proven.start_sources(is_online, may_start)
 
 
-def classify_units(model: Grid, grid: Grid, state: State, settings: RecordArray, island: IndexArray) -> UnitStatuses:
-    """`grid` is `model` with `settings`, which has a row for each monitored status. `island` is that of each bus."""
+def classify_units(
+    model: Grid, grid: Grid, state: State, settings: RecordArray, island: IndexArray, is_assumed_dead: BoolArray
+) -> UnitStatuses:
+    """`grid` is `model` with `settings`, which has a row for each monitored status.
+
+    `island` and `is_assumed_dead` have an item for each bus. No unit runs at such a bus.
+    """
     cells, resolution_mw = state.buses[:, 2:4], POWER_RESOLUTION_PU * grid.base_mva
     error_mva = OUTPUT_SIGMAS * cells["sigma"].astype(np.float64)
     export_mw = cells["value"][:, 0] - _bound_load_exports(model) - resolution_mw
@@ -144,7 +149,7 @@ def classify_units(model: Grid, grid: Grid, state: State, settings: RecordArray,
     size_mw = proven.sum_by_bus(np.maximum(capacity_mw * (capacity_mw < UNLIMITED_MW), np.abs(generators.p_mw)))
     noise_mva = np.minimum(error_mva[bus], np.where(size_mw > 0, MAX_NOISE_FRACTION * size_mw, np.inf)[:, None])
     expected = replace(proven, export_mw=export_mw[bus] - noise_mva[:, 0], capacity_mw=capacity_mw)
-    is_running = is_expected | is_required
+    is_running = (is_expected | is_required) & ~is_assumed_dead[bus]
     has_no_output = _find_units_without_output(grid, expected, is_running, cells["value"][bus], noise_mva)
     is_running &= is_known | ~has_no_output
     is_running &= is_known | ~_find_stopped_terminals(grid, expected, is_running)
