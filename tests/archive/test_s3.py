@@ -23,7 +23,7 @@ from tests.log.harness import LogCluster
 
 async def test_a_locked_bucket_gets_each_object_once(tmp_path, s3):
     settings = {"archive": "s3://readings/grid", "archive_endpoint_url": s3.url, "archive_after_s": 0}
-    async with LogCluster(tmp_path, **settings) as cluster:
+    async with LogCluster(tmp_path, archive_is_redundant=True, **settings) as cluster:
         written = await append_segments(cluster)
         await archive_all(cluster)
         await cluster.stop("a0")
@@ -133,3 +133,9 @@ async def test_a_mirror_on_the_same_server_is_no_second_copy(strict_bucket, tmp_
     )
     with pytest.raises(UnavailableError, match="local copies are kept"):
         await asyncio.to_thread(require_safe_archive, open_archive_objects(config), config, tmp_path)
+
+
+def test_a_server_of_unknown_redundancy_replaces_no_local_copy(tmp_path, s3):
+    config = LogConfig(archive="s3://readings/unknown", archive_endpoint_url=s3.url)
+    with pytest.raises(UnavailableError, match="local copies are kept"):
+        require_safe_archive(open_archive_objects(config), config, tmp_path)

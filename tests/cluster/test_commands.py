@@ -132,7 +132,6 @@ def test_killed_supervisor_leaves_no_process_even_if_one_is_paused(small_system,
 
 def test_node_that_cannot_start_fails_the_command_with_its_cause(small_system, tmp_path):
     config_path = initialize_cluster(tmp_path, small_system, choose_layout(120, 2))
-    (tmp_path / "data" / "metadata-0").mkdir(parents=True)
     (tmp_path / "data" / "metadata-0" / "metadata.sqlite").write_bytes(b"corrupt" * 1000)
     last_line = run_command("cluster", "up", config_path, expected_status=1).splitlines()[-1]
     assert re.match(r"error: node metadata-0 keeps failing: .*metadata\.sqlite cannot be opened", last_line)

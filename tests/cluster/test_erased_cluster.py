@@ -1,10 +1,11 @@
-"""A cluster whose data was deleted numbers its versions from 1 again, and its clients can tell."""
+"""A cluster that is reset after the loss of its data numbers its versions from 1 again, and its clients can tell."""
 
 import asyncio
 
 import pytest
 
 from gridtwin.client.operator import OperatorClient
+from gridtwin.cluster.bootstrap import reset_cluster
 from gridtwin.cluster.initialization import get_profile_path
 from gridtwin.errors import HistoryChangedError
 from tests.polling import TIMEOUT_S
@@ -17,6 +18,7 @@ async def test_clients_of_an_erased_cluster_fail_instead_of_mixing_two_histories
         cluster.processes.stop([node.name for node in cluster.nodes])
         for node in cluster.nodes:
             cluster.wipe_node(node.name, restart=False)
+        reset_cluster(cluster.config_path)
         cluster.processes.start([node.name for node in cluster.nodes])
         cluster.wait_until_ready()
 

@@ -43,7 +43,7 @@ LIMITS = ProtocolLimits(
     max_rotation_interval_s=4.0,
 )
 DISK_FAULTS = ("empty_disk", "old_disk", "truncation", "flipped_record", "flipped_catalog", "flipped_identity")
-NODES = {name: NodeConfig(name, "log", 0, shard=0 if name in "ABC" else None) for name in "ABCDE"}
+NODES = {name: NodeConfig(name, "log", 0, shard=0 if name in "ABC" else None) for name in "ABCDEF"}
 INITIAL_MEMBERSHIP = Membership(0, 0, tuple(NODES[name] for name in "ABC"))
 
 
@@ -360,7 +360,7 @@ class Simulation:
                 self.event_counts["fetch"] += 1
             elif isinstance(action, AcknowledgeEntries):
                 for key in self._check_two_disks(*action):
-                    self.acknowledged.setdefault(key, self.now_s)
+                    self._record_acknowledgement(node, key)
             elif isinstance(action, PublishEntries):
                 assert action.visible_count <= len(node.disk.streams[action.stream_id])
                 self.published.update(self._check_two_disks(*action))
@@ -368,6 +368,9 @@ class Simulation:
                 self.schedule(0.05, self._apply_notice, node, process, action.membership)
         self._check_completeness(node, core.live_completeness, [StreamKind.LIVE])
         self._check_completeness(node, core.history_completeness, list(StreamKind))
+
+    def _record_acknowledgement(self, node, key):
+        self.acknowledged.setdefault(key, self.now_s)
 
     def _apply_notice(self, node, process, membership):
         if not self._defer(node, process, node.paused_until_s, self._apply_notice, node, process, membership):

@@ -76,9 +76,9 @@ async def test_an_empty_disk_is_not_trusted_although_the_metadata_store_is_empty
     cluster.wipe("a0")
     cluster.metadata = MemoryStore()
     await cluster.start("a0", "c0")
-    for name in ("a0", "c0"):
-        with pytest.raises(UnavailableError):
-            await cluster[name].wait_until_complete(REPLACE_AFTER_S)
+    with pytest.raises(UnavailableError):
+        await cluster["c0"].wait_until_complete(REPLACE_AFTER_S)
+    assert cluster.services["a0"].get_status().state == "empty"
     await cluster.start("b0")
     assert set(await cluster.read_payloads("a0")) == PAYLOADS
 

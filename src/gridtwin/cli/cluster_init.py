@@ -51,6 +51,7 @@ def create_cluster(
 
     from msgspec.structs import replace
 
+    from gridtwin.cluster.bootstrap import describe_first_start
     from gridtwin.cluster.initialization import get_profile_path, initialize_cluster, require_empty_directory
     from gridtwin.cluster.layout import choose_layout, choose_multi_host_layout
     from gridtwin.cluster.placement import read_hosts_file, split_hosts
@@ -108,7 +109,7 @@ def create_cluster(
         f"Created {config_path}: {len(nodes)} nodes on {len({node.host for node in nodes})} host(s), "
         f"{len(system.grid.buses)} buses, {len(system.sensors)} sensors, {system.partition.area_count} areas\n"
         f"Connection profiles: {get_profile_path(config_path, 'viewer').parent}\n"
-        f"Start each machine with: gridtwin cluster up {directory}"
+        f"{describe_first_start(config_path)}"
     )
 
 

@@ -25,6 +25,9 @@ def restore_store(
     snapshot_path: Annotated[
         Path | None, typer.Option("--snapshot", help="Adds the revocations that no running node remembers.")
     ] = None,
+    without: Annotated[
+        list[str] | None, typer.Option(metavar="NAME", help="A log or API node that cannot be started; repeatable.")
+    ] = None,
 ) -> None:
     """Rebuild an empty metadata store from the running log nodes, so that publishing resumes."""
     from gridtwin.cluster.metadata_recovery import Snapshot, load_snapshot, restore_metadata
@@ -33,7 +36,10 @@ def restore_store(
     config = load_config(config_path)
     snapshot = Snapshot() if snapshot_path is None else load_snapshot(snapshot_path)
     version = run_operation(
-        config, lambda cluster: restore_metadata(cluster.store, cluster.registry, config, cluster.peers, snapshot)
+        config,
+        lambda cluster: restore_metadata(
+            cluster.store, cluster.registry, config, cluster.peers, snapshot, without or ()
+        ),
     )
     typer.echo(f"Restored versions up to {version}. Version {version + 1} may have existed, and is skipped.")
 

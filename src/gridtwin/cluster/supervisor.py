@@ -2,7 +2,6 @@
 
 import contextlib
 import fcntl
-import http.client
 import json
 import os
 import shutil
@@ -14,9 +13,12 @@ from typing import IO, Self
 
 import psutil
 
+from gridtwin.cluster.fencing import FENCE_NAME
 from gridtwin.cluster.kernels import PROGRESS_INTERVAL_S, ProgressCallback, compile_kernels, ignore_progress
+from gridtwin.cluster.probes import fetch_monitoring_header
 from gridtwin.cluster.processes import ProcessSet
 from gridtwin.errors import GridtwinError, InvalidInputError, NotFoundError, UnavailableError
+from gridtwin.log.formatting import is_formatted
 from gridtwin.runtime.config import NODE_ID_HEADER, ClusterConfig, NodeConfig
 from gridtwin.runtime.config_file import load_config, resolve_config_path
 from gridtwin.runtime.launcher import get_module_command
@@ -24,6 +26,7 @@ from gridtwin.runtime.process import CLOCK_OFFSET_VARIABLE, configure_environmen
 from gridtwin.runtime.security import Security
 
 READY_TIMEOUT_S = 300.0
+PROBE_TIMEOUT_S = 2.0
 MAX_STARTUP_CRASH_COUNT = 3
 
 
@@ -114,21 +117,22 @@ class Supervisor:
             if time.monotonic() - report_time_s >= max(PROGRESS_INTERVAL_S, (report_time_s - start_time_s) / 2):
                 report_time_s = time.monotonic()
                 self._report_progress(f"  {report_time_s - start_time_s:3.0f} s, waiting for: {pending_names}")
+                if hint := next(filter(None, map(self._explain_wait, pending)), None):
+                    self._report_progress(f"  {hint}")
             time.sleep(0.1)
 
+    def _explain_wait(self, node: NodeConfig) -> str | None:
+        directory = Path(self.config.data_directory) / node.name
+        if (directory / FENCE_NAME).exists():
+            return f"{node.name} belongs to another incarnation than its metadata store"
+        if node.shard is not None and not is_formatted(directory, node.shard):
+            return f"{node.name} has an empty disk; `gridtwin log status` says what it waits for"
+        return None
+
     def is_node_ready(self, node: NodeConfig) -> bool:
-        address = node.monitoring_address
-        if (ssl_context := self.security.get_node_client_context(address)) is None:
-            connection = http.client.HTTPConnection(address.host, address.port, timeout=2.0)
-        else:
-            connection = http.client.HTTPSConnection(address.host, address.port, timeout=2.0, context=ssl_context)
-        with contextlib.closing(connection):
-            try:
-                connection.request("GET", "/ready")
-                # Another cluster's node may have the port.
-                return connection.getresponse().getheader(NODE_ID_HEADER) == self.config.get_node_id(node)
-            except (OSError, http.client.HTTPException):
-                return False
+        # Another cluster's node may have the port.
+        node_id = fetch_monitoring_header(self.security, node, "/ready", NODE_ID_HEADER, PROBE_TIMEOUT_S)
+        return node_id == self.config.get_node_id(node)
 
     def get_pids(self) -> dict[str, int]:
         """Return the running processes. The server that an etcd node runs is listed as `<name>.server`."""

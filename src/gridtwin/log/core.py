@@ -67,6 +67,8 @@ class ReplicationCore:
         self.is_in_standing = False
         self.has_published_entries = False
         """The caller sets this once it has passed all that the newest version names to `require_entries`."""
+        self.needs_published_entries = False
+        """A command has formatted the disk, so the peers may lack the same entries."""
         self.salvageable_indexes: dict[int, Collection[int]] = {}
         """For each stream, the entries that the caller can supply from damaged files."""
         self.has_damaged_segments = False
@@ -467,8 +469,8 @@ class ReplicationCore:
         if len(statuses) < len(self.peers):
             return
         self.is_epoch_confirmed = True
-        if self.membership.is_replacing_member and not self.has_published_entries:
-            # The removed member may have acknowledged entries until the moment of its removal.
+        # A removed member may have acknowledged entries until the moment of its removal.
+        if (self.membership.is_replacing_member or self.needs_published_entries) and not self.has_published_entries:
             return
         if self.is_redundant and all(
             status.is_redundant and status.accepted_incarnation == self._incarnation for status in statuses

@@ -46,7 +46,6 @@ class LogStatus(msgspec.Struct, frozen=True, array_like=True, gc=False):
     record_version: int
     """The newest RECORD_VERSION that the sender understands."""
     has_damaged_segments: bool = False
-    """Release 0.2.0 omits this field and the next, and ignores them."""
     replay_bytes_per_s: float = math.inf
     """What the sender's disk has to spare for the replay of all members."""
 

@@ -35,8 +35,8 @@ class PeerStatus(msgspec.Struct):
 
 class LogNodeStatus(msgspec.Struct):
     state: str
-    """spare, starting, incomplete (no member in contact has some committed entry), recovering (not in good
-    standing), catching_up, serving or draining."""
+    """spare, starting, empty (it may not join without data), incomplete (no member in contact has some committed
+    entry), recovering (not in good standing), catching_up, serving or draining."""
     shard: int | None = None
     epoch: int = 0
     peers: list[PeerStatus] = []
@@ -55,7 +55,7 @@ class LogNodeStatus(msgspec.Struct):
     """Until live readings are refused, at the last hour's rate. None while the free space is not declining."""
     archive_problem: str | None = None
     former_shard: int | None = None
-    """Of a spare that has been a member. It joins no other shard."""
+    """Of a node that serves no shard now, the only one that it may join."""
     spare_instance_id: int | None = None
     """Random each time that the node becomes a spare."""
 
@@ -69,13 +69,19 @@ class LogNodeStatus(msgspec.Struct):
     def needs_attention(self) -> bool:
         """A node that is in no shard needs none, even if it is unreachable."""
         is_short = len(self.peers) < REPLICA_COUNT - 1
-        return self.shard is not None and (is_short or self.describe_problem() is not None)
+        return self.state == "empty" or (self.shard is not None and (is_short or self.describe_problem() is not None))
 
     def describe_problem(self) -> str | None:
         """Return the cause and the administrator's next step, or None for a spare or a healthy replica."""
         return "; ".join(filter(None, (self._describe_replica_problem(), self.archive_problem))) or None
 
     def _describe_replica_problem(self) -> str | None:
+        if self.state == "empty":
+            return (
+                f"its disk is empty, and it waits for members of shard={self.former_shard} that have data; start them. "
+                "For a new cluster, run `gridtwin cluster bootstrap`; if their disks are lost too, "
+                "`gridtwin log accept-loss`"
+            )
         absent = " and ".join(self.absent_names)
         if absent and self.state in ("recovering", "incomplete"):
             return (

@@ -86,8 +86,11 @@ class LogConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_de
     archive_mirror: str | None = None
     """A second location, on another disk, that gets a copy of every archived object."""
     archive_is_redundant: bool | None = None
-    """Whether the archive survives the loss of a disk; by default, only S3 does. Without that or a mirror, no local
-    copy is deleted."""
+    """Whether the archive survives the loss of a disk; by default, only S3 without `archive_endpoint_url` does.
+    Without that or a mirror, no local copy is deleted."""
+    archive_prefix: str = ""
+    """Precedes the key of each archived segment. `gridtwin restore` sets it, so that the restored cluster and the
+    earlier one never delete each other's objects. Never edit it."""
     archive_after_s: float = 86400.0
     retention_s: float | None = None
     """Readings, versions and answers are deleted for good at this age, in the archive too. Without it, never."""
@@ -120,7 +123,7 @@ class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omi
     secrets_directory: str = "secrets"
     data_directory: str = "data"
     incarnation_id: str | None = None
-    """Drawn by `gridtwin cluster init` and by `gridtwin restore`; never edit it. Nodes, disks and metadata of different
+    """Drawn by `cluster init`, `restore` and `cluster reset`; never edit it. Nodes, disks and metadata of different
     incarnations do not mix. A cluster that 0.4.0 or earlier has created has none. See journal/incarnations.md."""
     tls: TlsMode = "off_loopback"
     public_hosts: tuple[str, ...] = ()

@@ -1,10 +1,15 @@
-"""A cluster's incarnation: its life from `init` or `restore` on. See journal/incarnations.md."""
+"""A cluster's incarnation: its life from `init`, `restore` or `reset` on. See journal/incarnations.md."""
 
 import secrets
+from pathlib import Path
 
 from xxhash import xxh32_hexdigest
 
+from gridtwin.errors import InvalidInputError
+from gridtwin.files import RESTORE_TOKEN_NAME, write_file_atomically
+
 _RANDOM_DIGIT_COUNT = 16
+_STAMP_PREFIX = "incarnation-"
 
 
 def create_incarnation_id(origin: bytes = b"") -> str:
@@ -18,3 +23,30 @@ def has_origin(incarnation_id: str, origin: bytes) -> bool:
 
 def _append_checksum(digits: str, origin: bytes) -> str:
     return digits + xxh32_hexdigest(digits.encode(errors="replace") + origin)
+
+
+def stamp_directory(directory: Path, incarnation_id: str | None) -> None:
+    """Create a node's `directory` for `incarnation_id`. Raises InvalidInputError if it belongs to another incarnation.
+
+    The ID is in a file's name, where no checksum is needed. Data without that file stems from 0.4.0 or earlier.
+    """
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    names = _list_contents(directory)
+    found_id = next((name.removeprefix(_STAMP_PREFIX) for name in names if name.startswith(_STAMP_PREFIX)), None)
+    if names and found_id != incarnation_id:
+        raise InvalidInputError(
+            f"{directory} has data of incarnation_id={found_id}; expected {incarnation_id}, as in the configuration. "
+            "Use the cluster.toml that belongs to this data, or move the data away to let the node join as a new one"
+        )
+    if found_id is None and incarnation_id is not None:
+        write_file_atomically(directory / f"{_STAMP_PREFIX}{incarnation_id}")
+
+
+def has_node_data(directory: Path) -> bool:
+    return directory.exists() and bool(_list_contents(directory))
+
+
+def _list_contents(directory: Path) -> list[str]:
+    """Omit the unfinished files of `write_file_atomically`, and what a new file system or a restore starts with."""
+    names = (path.name for path in directory.iterdir())
+    return [name for name in names if not name.startswith(".") and name not in ("lost+found", RESTORE_TOKEN_NAME)]

@@ -1,0 +1,114 @@
+"""Formats the disks of a new cluster, once for each incarnation."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.files import read_toml, sync_directory, write_file_atomically
+from gridtwin.log.formatting import fetch_log_statuses, format_directory, format_shard
+from gridtwin.log.head.witness import fetch_head
+from gridtwin.log.membership import get_initial_membership
+from gridtwin.runtime.config import ClusterConfig
+from gridtwin.runtime.config_file import load_config, save_config
+from gridtwin.runtime.incarnation import create_incarnation_id, has_node_data, stamp_directory
+from gridtwin.runtime.metadata_store import MetadataStore
+from gridtwin.runtime.rpc import RpcPool
+from gridtwin.runtime.security import is_loopback
+
+PERMIT_NAME = "bootstrap.pending"
+"""Beside the administrator's cluster.toml until the cluster is bootstrapped. No export or backup has it."""
+POLL_INTERVAL_S = 0.25
+
+
+def is_on_one_machine(config: ClusterConfig) -> bool:
+    hosts = {node.host for node in config.nodes}
+    return len(hosts) == 1 or all(map(is_loopback, hosts))
+
+
+def require_no_node_data(config: ClusterConfig) -> None:
+    """Check the nodes' directories on this machine."""
+    for node in config.nodes:
+        if has_node_data(directory := (Path(config.data_directory) / node.name).resolve()):
+            raise InvalidInputError(f"{directory} is not empty; an existing cluster's data is never overwritten")
+
+
+def prepare_first_start(config_path: Path) -> None:
+    """Format the disks if they are on this machine. Otherwise permit `bootstrap_cluster`."""
+    config = load_config(config_path)
+    # Also on one machine, whose directory may be exported to another.
+    if not all(is_loopback(node.host) for node in config.nodes):
+        write_file_atomically(config_path.with_name(PERMIT_NAME))
+    if is_on_one_machine(config):
+        for node in config.nodes:
+            stamp_directory(directory := Path(config.data_directory) / node.name, config.incarnation_id)
+            if node.shard is not None:
+                format_directory(directory, node.shard)
+        for directory in (Path(config.data_directory), Path(config.data_directory).parent):
+            sync_directory(directory)
+
+
+def describe_first_start(config_path: Path) -> str:
+    directory = config_path.parent
+    if is_on_one_machine(load_config(config_path)):
+        return f"Start it with: gridtwin cluster up {directory}"
+    return (
+        f"For each host: gridtwin cluster export-host {directory} HOST --output DIRECTORY\n"
+        f"Start the hosts, and then run once: gridtwin cluster bootstrap {directory}"
+    )
+
+
+def reset_cluster(config_path: Path) -> None:
+    """Begin a new incarnation without any history, with the same nodes, first model and keys."""
+    require_no_node_data(load_config(config_path))
+    # The loaded configuration has absolute paths, which would not be valid on other machines.
+    save_config(replace(read_toml(config_path, ClusterConfig), incarnation_id=create_incarnation_id()), config_path)
+    prepare_first_start(config_path)
+
+
+async def bootstrap_cluster(
+    config_path: Path, metadata: MetadataStore, peers: RpcPool, timeout_s: float, report: Callable[[str], None]
+) -> None:
+    """Wait for the log nodes and the metadata store, and format every shard. It can be repeated if it fails."""
+    config, permit_path = load_config(config_path), config_path.with_name(PERMIT_NAME)
+    if not permit_path.exists():
+        raise InvalidInputError(
+            f"{permit_path} is absent: the cluster has been formatted before, or this is not the administrator's "
+            "directory. If its data is lost, restore a backup, or begin an empty history with `gridtwin cluster reset`"
+        )
+    deadline_s, reported_cause = time.monotonic() + timeout_s, ""
+    while True:
+        try:
+            empty_shards = await _find_empty_shards(config, metadata, peers)
+            break
+        except UnavailableError as error:
+            if time.monotonic() > deadline_s:
+                raise UnavailableError(f"nothing was formatted within {timeout_s=:g}: {error}") from error
+            if str(error) != reported_cause:
+                report(f"Waiting: {(reported_cause := str(error))}")
+            await asyncio.sleep(POLL_INTERVAL_S)
+    await asyncio.gather(
+        *(format_shard(get_initial_membership(config, shard).members, shard, peers) for shard in empty_shards)
+    )
+    permit_path.unlink()
+    sync_directory(permit_path.parent)
+
+
+async def _find_empty_shards(config: ClusterConfig, metadata: MetadataStore, peers: RpcPool) -> set[int]:
+    """A copy of the administrator's directory can still have the permit, so the cluster must show no history either."""
+    nodes = config.get_nodes("log")
+    statuses = await fetch_log_statuses(nodes, peers)
+    if absent_names := [node.name for node in nodes if node.name not in statuses]:
+        raise UnavailableError(f"these log nodes do not answer: {', '.join(absent_names)}")
+    if starting_names := [name for name, status in statuses.items() if status.state == "starting"]:
+        raise UnavailableError(f"these log nodes are starting: {', '.join(sorted(starting_names))}")
+    empty_shards = {node.shard for node in nodes if node.shard is not None and statuses[node.name].state == "empty"}
+    has_history = (await fetch_head(metadata)).manifest is not None or any(item.epoch for item in statuses.values())
+    if empty_shards and has_history:
+        raise InvalidInputError(
+            f"the cluster has run before, and shards {sorted(empty_shards)} are empty; see `gridtwin log accept-loss`"
+        )
+    return empty_shards

@@ -1,0 +1,22 @@
+"""A store's keys below one prefix."""
+
+from gridtwin.runtime.metadata_store import MetadataStore, Versioned
+
+
+class PrefixedStore:
+    def __init__(self, store: MetadataStore, prefix: str) -> None:
+        self._store = store
+        self._prefix = prefix
+
+    async def get(self, key: str) -> Versioned | None:
+        return await self._store.get(self._prefix + key)
+
+    async def list_prefix(self, prefix: str) -> dict[str, Versioned]:
+        entries = await self._store.list_prefix(self._prefix + prefix)
+        return {key.removeprefix(self._prefix): entry for key, entry in entries.items()}
+
+    async def compare_and_swap(self, key: str, expected_revision: int, value: bytes | None) -> int | None:
+        return await self._store.compare_and_swap(self._prefix + key, expected_revision, value)
+
+    async def close(self) -> None:
+        await self._store.close()

@@ -1,0 +1,117 @@
+"""A cluster begins only with a command, and the nodes of an earlier incarnation take no part in it."""
+
+import asyncio
+import contextlib
+import shutil
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from gridtwin.client.operator import OperatorClient
+from gridtwin.cluster.bootstrap import PERMIT_NAME
+from gridtwin.cluster.control import connect_to_nodes
+from gridtwin.cluster.fencing import FENCE_NAME
+from gridtwin.cluster.initialization import get_profile_path, initialize_cluster
+from gridtwin.cluster.layout import Layout
+from gridtwin.cluster.supervisor import Supervisor
+from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.log.blobs import BlobRef, PutBlob
+from gridtwin.log.formatting import fetch_log_statuses
+from gridtwin.runtime.config import EstimationConfig
+from gridtwin.runtime.config_file import load_config
+from tests.polling import TIMEOUT_S, retry_while_unavailable
+from tests.rollout.support import run_command, wait_until
+
+LAYOUT = Layout(1, 0, worker_count=1, sequencer_count=1, api_count=1, history_count=0, whatif_count=0)
+ESTIMATION = EstimationConfig(version_interval_ms=200.0)
+
+
+async def require_command(*arguments):
+    status, output = await run_command(*arguments)
+    assert status == 0, output
+
+
+async def fetch_version(config_path):
+    async with OperatorClient(get_profile_path(config_path, "viewer"), timeout_s=TIMEOUT_S) as client:
+        return (await client.get_status()).version
+
+
+async def wait_for_log_states(config, expected_states):
+    async def has_states():
+        async with connect_to_nodes(config) as peers:
+            statuses = await fetch_log_statuses(config.get_nodes("log"), peers)
+        return sorted(status.state for status in statuses.values()) == expected_states
+
+    await wait_until(has_states)
+
+
+def test_init_formats_only_the_disks_of_one_machine(small_system, tmp_path):
+    initialize_cluster(tmp_path / "hosts", small_system, LAYOUT, hosts=["a", "b", "c"])
+    assert (tmp_path / "hosts" / PERMIT_NAME).exists()
+    assert not (tmp_path / "hosts" / "data").exists()
+    initialize_cluster(tmp_path / "first", small_system, LAYOUT, data_directory="../data")
+    assert not (tmp_path / "first" / PERMIT_NAME).exists()
+    assert len(list(tmp_path.glob("data/log-0-*/shard-0"))) == 3
+    with pytest.raises(InvalidInputError, match="never overwritten"):
+        initialize_cluster(tmp_path / "second", small_system, LAYOUT, data_directory="../data")
+
+
+async def test_empty_disks_are_bootstrapped_once(small_system, tmp_path):
+    """The directory is as `init` leaves it for several machines."""
+    config_path = initialize_cluster(tmp_path / "grid", small_system, LAYOUT, estimation=ESTIMATION)
+    shutil.rmtree(tmp_path / "grid" / "data")
+    (permit_path := config_path.with_name(PERMIT_NAME)).touch()
+    with Supervisor(config_path) as cluster:
+        await wait_for_log_states(cluster.config, ["empty"] * 3)
+        status, output = await run_command("log", "status", config_path)
+        assert (status, output.count("gridtwin cluster bootstrap")) == (1, 3)
+        await require_command("cluster", "bootstrap", config_path)
+        assert await fetch_version(config_path) >= 1
+        log_names = [node.name for node in cluster.config.get_nodes("log")]
+        for name in log_names:
+            cluster.wipe_node(name, restart=False)
+        cluster.processes.start(log_names)
+        await wait_for_log_states(cluster.config, ["empty"] * 3)
+        assert "has been formatted before" in (await run_command("cluster", "bootstrap", config_path))[1]
+        permit_path.touch()
+        assert "has run before" in (await run_command("cluster", "bootstrap", config_path))[1]
+        await wait_for_log_states(cluster.config, ["empty"] * 3)
+        assert "--confirm" in (await run_command("log", "accept-loss", config_path, 0))[1]
+        await wait_for_log_states(cluster.config, ["incomplete"] * 3)
+
+
+async def test_members_that_outlast_a_restore_stop_until_their_own_store_returns(small_system, tmp_path):
+    layout = replace(LAYOUT, spare_count=2)
+    config_path = initialize_cluster(tmp_path / "grid", small_system, layout, estimation=ESTIMATION)
+    spare_names, restored_path = ["spare-0", "spare-1"], tmp_path / "restored" / "cluster.toml"
+
+    async def put_blob():
+        async with connect_to_nodes(earlier.config) as peers:
+            client = peers.get(earlier.config.get_node("spare-0").rpc_address)
+            return await client.call(PutBlob(b"acknowledged"), BlobRef, TIMEOUT_S)
+
+    async def are_spares_fenced():
+        paths = (Path(earlier.config.data_directory) / name / FENCE_NAME for name in spare_names)
+        return all(path.exists() for path in paths)
+
+    with Supervisor(config_path) as earlier:
+        await asyncio.to_thread(earlier.wait_until_ready)
+        await fetch_version(config_path)
+        await require_command("backup", config_path, tmp_path / "backup")
+        for name in ("log-0-0", "log-0-1"):
+            await require_command("log", "drain", config_path, name)
+        other_names = [node.name for node in earlier.nodes if node.name not in spare_names]
+        earlier.processes.stop(other_names)
+        await retry_while_unavailable(put_blob)
+        await require_command("restore", tmp_path / "backup", restored_path.parent)
+        assert load_config(restored_path).incarnation_id not in (None, earlier.config.incarnation_id)
+        with contextlib.ExitStack() as stack:
+            stack.callback((restored := Supervisor(restored_path)).stop)
+            restored.start(other_names)
+            await wait_until(are_spares_fenced)
+            assert await fetch_version(restored_path) > 10**12
+            with pytest.raises(UnavailableError):
+                await put_blob()
+        earlier.processes.start(other_names)
+        await retry_while_unavailable(put_blob)
