@@ -50,7 +50,7 @@ def test_new_events_come_first_under_a_resting_pointer_and_are_announced_under_a
     def is_announced():
         for offset in (10, 20):
             page.mouse.move(box["x"] + offset, box["y"] + 10)
-        return events.get_by_text("new rows are last").is_visible()
+        return events.get_by_text("new at the end").is_visible()
 
     wait_until(is_announced)
 

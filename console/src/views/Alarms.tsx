@@ -238,7 +238,7 @@ function GroupRow({ store, group: { alarms } }: { store: Store; group: AlarmGrou
   const unacknowledgedCount = alarms.filter(needsAcknowledgement).length;
   const start = alarms.reduce((earliest, { started_at }) => (started_at < earliest ? started_at : earliest), "9");
   const counts = [
-    `since ${formatAlarmTime(store, start)}`,
+    `first at ${formatAlarmTime(store, start)}`,
     `${formatCount(active.length - unknownCount)} active`,
     unknownCount > 0 && `${formatCount(unknownCount)} now unknown`,
     ended.length > 0 &&

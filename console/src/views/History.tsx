@@ -218,7 +218,9 @@ export function HistoryPanel(view: ViewProps) {
             <DifferenceRow {...view} difference={difference} />
           ))}
           <MoreRanked store={store} ranking={differences} />
-          {!differences.count && <Note>No position, voltage, flow or injection differs from what was shown.</Note>}
+          {!differences.count && (
+            <Note>No position, voltage, flow or injection differs significantly from what was shown.</Note>
+          )}
           <Note>
             Listed are the positions that differ, and the voltages, flows and injections that moved by over 3 sigma or
             became known or unknown. Late readings cause that, and so can a new estimate from the same readings.

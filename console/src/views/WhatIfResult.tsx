@@ -99,7 +99,7 @@ function OutcomeRange({ store, range }: { store: Store; range: NonNullable<Resul
   const loss = [...new Set([min_lost_mw, max_lost_mw].map(formatPower))].join(" to ");
   return (
     <details class={isWide || hasViolations ? "callout warning" : "callout"}>
-      <summary>{`With other values for the uncertain inputs, ${loss} is lost${hasViolations ? ", and more limits are violated" : ""}.`}</summary>
+      <summary>{`With other values for the uncertain inputs, ${loss} of load is lost${hasViolations ? ", and more limits are violated" : ""}.`}</summary>
       <ul>
         {variants.map(({ description, lost_mw, violations }) => (
           <li>

@@ -74,10 +74,15 @@ export function HeldOrder<T>(props: {
   /** In the displayed order. */
   const heights = useRef(new Map<string | number, number>()).current;
   const aim = useRef<{ x: number; y: number; button: Element | null } | undefined>(undefined);
+  const enteredKeys = useRef(new Set<string | number>()).current;
   const releaseTimer = useRef(0);
   const itemsByKey = new Map(items.map((item) => [getKey(item), item]));
-  if (!isHeld) heights.clear();
-  for (const key of itemsByKey.keys()) if (!heights.has(key)) heights.set(key, 0);
+  if (!isHeld) for (const held of [heights, enteredKeys]) held.clear();
+  for (const key of itemsByKey.keys()) {
+    if (heights.has(key)) continue;
+    heights.set(key, 0);
+    if (isHeld) enteredKeys.add(key);
+  }
   const keys = [...heights.keys()];
   const isReordered = keys.filter((key) => itemsByKey.has(key)).some((key, index) => key !== getKey(items[index]));
   useLayoutEffect(() => {
@@ -116,7 +121,9 @@ export function HeldOrder<T>(props: {
       onClickCapture={checkAim}
     >
       <div class="held-order">
-        {isReordered && <span role="status">Out of order while the pointer moves: new rows are last</span>}
+        {isReordered && (
+          <span role="status">{`${enteredKeys.size ? `${enteredKeys.size} new at the end` : "Out of order"} until the pointer rests`}</span>
+        )}
       </div>
       {keys.map((key) => (
         <div key={key} style={{ height: itemsByKey.has(key) ? undefined : `${heights.get(key)}px` }}>
