@@ -13,14 +13,15 @@ import tls from "node:tls";
 
 const FORMAT_VERSION = 1;
 const [BATCH, HELLO, ACKNOWLEDGEMENT, WELCOME, REDIRECT, FAILURE, REFUSAL, REJECTION] = [1, 2, 16, 17, 18, 19, 20, 21];
-const [CLOCK_REQUEST, CLOCK_RESPONSE, CLOCK_WARNING] = [4, 24, 25];
+const [CLOCK_REQUEST, CLOCK_RESPONSE] = [4, 24];
 const [PREFIX_SIZE, HEADER_SIZE, READING_SIZE, MAX_READING_COUNT] = [8, 56, 10, 65536];
 const FLUSH_INTERVAL_MS = 100;
 const RESPONSE_TIMEOUT_MS = 2000;
 const OFFLINE_HEARTBEAT_INTERVAL_US = 4e6;
 const [MAX_CLOCK_ERROR_US, MAX_JITTER_US, MAX_IDLE_US, MAX_EXTRAPOLATION_US] = [1e6, 1e5, 2.1e6, 15e6];
-const [SAMPLE_INTERVAL_US, MIN_SAMPLE_INTERVAL_US, MAX_HANDSHAKE_SAMPLE_COUNT, MAX_DRIFT_RATE] = [10e6, 1e6, 3, 200e-6];
-const [CLOCK_UNSYNCHRONIZED, FUTURE, IS_OF_OTHER_CLOCK] = [64, 128, 1];
+const [SAMPLE_INTERVAL_US, MIN_SAMPLE_INTERVAL_US, MAX_PRECISE_WIDTH_US, MAX_DRIFT_RATE] = [10e6, 2e5, 2e5, 200e-6];
+const [GOOD, PROVISIONAL, UNDECIDED, CLOCK_UNSYNCHRONIZED, FUTURE] = [0, 1, 2, 64, 128]; // From best to worst.
+const IS_JUDGED = 1;
 const POSITIONS = new Map([["intermediate", 0], ["open", 1], ["closed", 2], ["bad", 3]]);
 
 const [address, gatewayId, caPath] = process.argv.slice(2);
@@ -41,7 +42,7 @@ let readings = [];
 let isInputOpen = true;
 let nextBatchId = 1;
 let reportedUntilUs = 0;
-const unacknowledged = new Map(); // Batch ID to { message, period, monotonicUs, offsetUs, isCorrect, sentAtMs, retryAtMs }.
+const unacknowledged = new Map(); // Batch ID to { message, stamps, sentAtMs, retryAtMs }.
 
 function exitWithError(message) {
   console.error(message);
@@ -52,104 +53,98 @@ const getMonotonicUs = () => Math.round(performance.now() * 1000);
 let lastMonotonicUs = getMonotonicUs();
 let lastTimeUs = Date.now() * 1000;
 let lastOffsetUs = lastTimeUs - lastMonotonicUs;
-// A period lies between two samples of the cluster clock, and in one epoch: a time without a step of the clock.
-let period = { epoch: 0, offsetUs: lastOffsetUs, start: null, end: null };
-let openPeriods = [period]; // No sample has decided them yet.
-let nextSampleUs = 0;
+// Each bounds the cluster clock minus the monotonic clock: { requestedUs, receivedUs, minOffsetUs, maxOffsetUs }.
+let samples = [];
+let [extrapolationEndUs, lastRequestUs, sampleIntervalUs] = [0, 0, SAMPLE_INTERVAL_US];
 
-// Strictly increasing within an epoch, so that two readings of one sensor never share an identity.
+// Strictly increasing between steps, so that two readings of one sensor never share an identity.
 // After a step of the clock or a pause of the process, the reported interval starts again.
 function advanceTime() {
   const [beforeUs, clockUs, afterUs] = [getMonotonicUs(), Date.now() * 1000, getMonotonicUs()];
   const offsetUs = Math.min(Math.max(lastOffsetUs, clockUs - afterUs), clockUs - beforeUs);
   const timeUs = Math.max(clockUs, afterUs + offsetUs - MAX_JITTER_US);
-  const maxStepUs = computeSampleQuality(period.start, lastOffsetUs) ? MAX_JITTER_US : MAX_CLOCK_ERROR_US;
+  const maxStepUs = isRefuted(samples.at(-1), lastOffsetUs) ? MAX_JITTER_US : MAX_CLOCK_ERROR_US;
   const hasStepped = Math.abs(offsetUs - lastOffsetUs) > maxStepUs || lastTimeUs - timeUs > MAX_CLOCK_ERROR_US;
   const hasGap = hasStepped || afterUs - lastMonotonicUs > MAX_IDLE_US;
   if (hasGap && wireIndices) flushReadings(lastTimeUs);
   if (hasStepped) {
-    [period, lastTimeUs] = [{ epoch: period.epoch + 1, start: null, end: null }, 0];
-    openPeriods.push(period);
-    socket?.destroy(); // Only a new connection can verify the clock.
+    lastTimeUs = 0;
+    socket?.destroy(); // A node trusts the times before that of the Hello.
     socket = null;
   }
-  period.offsetUs = lastOffsetUs = offsetUs;
-  [lastMonotonicUs, lastTimeUs] = [afterUs, Math.max(lastTimeUs + 1, timeUs)];
+  [lastOffsetUs, lastMonotonicUs, lastTimeUs] = [offsetUs, afterUs, Math.max(lastTimeUs + 1, timeUs)];
   if (hasGap) reportedUntilUs = lastTimeUs;
   return lastTimeUs;
 }
 
-// Returns what the sample proves about a clock that is offsetUs ahead of the monotonic clock, or null.
-function computeSampleQuality(sample, offsetUs) {
-  if (!sample) return null;
-  const [minLeadUs, maxLeadUs] = [offsetUs - sample.maxOffsetUs, offsetUs - sample.minOffsetUs];
-  if (minLeadUs > MAX_CLOCK_ERROR_US) return FUTURE;
-  if (maxLeadUs < -MAX_CLOCK_ERROR_US) return CLOCK_UNSYNCHRONIZED;
-  return Math.max(maxLeadUs, -minLeadUs) <= MAX_CLOCK_ERROR_US ? 0 : null;
+// Returns what bounds on the cluster clock's offset prove about a clock with offsetUs.
+function compareOffset({ minOffsetUs, maxOffsetUs }, offsetUs) {
+  if (offsetUs > maxOffsetUs + MAX_CLOCK_ERROR_US) return FUTURE;
+  if (offsetUs < minOffsetUs - MAX_CLOCK_ERROR_US) return CLOCK_UNSYNCHRONIZED;
+  return Math.max(offsetUs - minOffsetUs, maxOffsetUs - offsetUs) <= MAX_CLOCK_ERROR_US ? GOOD : UNDECIDED;
 }
 
-function computeBatchQuality({ period: { start, end }, monotonicUs, offsetUs }) {
-  const [first, last] = [start, end].map((sample) => computeSampleQuality(sample, offsetUs));
-  if (!end || end.monotonicUs < monotonicUs) {
-    return start && monotonicUs - start.monotonicUs <= MAX_EXTRAPOLATION_US ? first : null;
+const isRefuted = (sample, offsetUs) => Boolean(sample) && compareOffset(sample, offsetUs) > UNDECIDED;
+const isPrecise = (sample) => sample.maxOffsetUs - sample.minOffsetUs <= MAX_PRECISE_WIDTH_US;
+
+// An earlier sample bounds the true time from below. The machine may have been paused since, with all of its clocks,
+// so only a later sample, or a prompt arrival at the node, bounds it from above.
+function judgeTime({ monotonicUs, offsetUs }) {
+  const start = samples.findLast((sample) => sample.receivedUs <= monotonicUs) ?? samples[0];
+  const end = samples.find((sample) => sample.requestedUs >= monotonicUs);
+  if (!end) return monotonicUs > extrapolationEndUs ? UNDECIDED : compareOffset(start, offsetUs) || PROVISIONAL;
+  const changeUs = Math.max(end.minOffsetUs - start.maxOffsetUs, 0) + Math.min(end.maxOffsetUs - start.minOffsetUs, 0);
+  const durationUs = end.receivedUs - start.requestedUs;
+  const pastUs = (changeUs * (monotonicUs - start.requestedUs)) / durationUs;
+  const [minOffsetUs, maxOffsetUs] =
+    Math.abs(changeUs) <= MAX_DRIFT_RATE * durationUs // Any other change has no date.
+      ? [start.minOffsetUs + pastUs, end.maxOffsetUs + pastUs - changeUs]
+      : [Math.min(start.minOffsetUs, end.minOffsetUs), Math.max(start.maxOffsetUs, end.maxOffsetUs)];
+  const status = compareOffset({ minOffsetUs, maxOffsetUs }, offsetUs);
+  const isFinal = isPrecise(end) || end !== samples.at(-1) || isRefuted(end, offsetUs);
+  return status === UNDECIDED && isFinal ? CLOCK_UNSYNCHRONIZED : status;
+}
+
+function recordSample(sample) {
+  // A slow sample gives way to the next, unless it shows an error.
+  if (samples.length && !isPrecise(samples.at(-1)) && compareOffset(samples.at(-1), lastOffsetUs) === UNDECIDED) {
+    samples.pop();
   }
-  if (!start || first === last || last === null) return last ?? first;
-  const durationUs = end.monotonicUs - start.monotonicUs;
-  const minChangeUs = Math.max(end.minOffsetUs - start.maxOffsetUs, start.minOffsetUs - end.maxOffsetUs);
-  // A change that is no drift has no date. A monotonic clock loses time at once in a pause, but gains it gradually.
-  if (minChangeUs > MAX_DRIFT_RATE * durationUs && !(first === 0 && last === FUTURE)) return first || last;
-  const [startUs, endUs] = [start, end].map((sample) => (sample.minOffsetUs + sample.maxOffsetUs) / 2);
-  const clusterOffsetUs = startUs + ((endUs - startUs) * Math.max(monotonicUs - start.monotonicUs, 0)) / durationUs;
-  return computeSampleQuality({ minOffsetUs: clusterOffsetUs, maxOffsetUs: clusterOffsetUs }, offsetUs);
-}
-
-// Returns false if the round trip was too long to judge the clock.
-function recordClusterTime(timeUs, requestedAtUs) {
-  const monotonicUs = getMonotonicUs();
-  const sample = { monotonicUs, minOffsetUs: timeUs - monotonicUs, maxOffsetUs: timeUs - requestedAtUs };
-  const isImprecise = monotonicUs - requestedAtUs > 2 * MAX_JITTER_US;
-  for (const item of openPeriods) item.end = sample;
-  openPeriods = openPeriods.filter((item) => isImprecise && computeSampleQuality(sample, item.offsetUs) === null);
-  const isDecided = !openPeriods.length;
-  if (!openPeriods.includes(period)) openPeriods.push((period = { ...period, start: sample, end: null }));
-  const isCorrect = computeSampleQuality(sample, lastOffsetUs) === 0;
-  nextSampleUs = monotonicUs + (isCorrect ? SAMPLE_INTERVAL_US : MIN_SAMPLE_INTERVAL_US);
-  return isDecided;
+  const oldestUs = unacknowledged.values().next().value?.stamps[0].monotonicUs ?? Infinity;
+  while (samples.length > 2 && samples[2].receivedUs <= oldestUs) samples.shift();
+  samples.push(sample);
+  extrapolationEndUs = sample.receivedUs + MAX_EXTRAPOLATION_US;
+  sampleIntervalUs = compareOffset(sample, lastOffsetUs) === GOOD ? SAMPLE_INTERVAL_US : SAMPLE_INTERVAL_US / 10;
 }
 
 function requestClusterTime(connection) {
-  connection.requestedAtUs = getMonotonicUs();
+  connection.requestedUs = lastRequestUs = getMonotonicUs();
   connection.write(encodeControl(CLOCK_REQUEST, { time_us: Date.now() * 1000 }));
 }
 
-// The connection carries batches once a sample has decided the verdict on them.
 function handleClusterTime(connection, timeUs) {
-  const { requestedAtUs, acceptsClockRequests } = connection;
-  connection.requestedAtUs = null;
+  const { requestedUs } = connection;
+  connection.requestedUs = null;
   advanceTime();
+  if (!timeUs) connection.destroy(); // This node cannot verify its clock.
   if (connection.destroyed) return;
-  const isDecided = Boolean(timeUs) && recordClusterTime(timeUs, requestedAtUs);
-  if (socket === connection) return;
-  if (acceptsClockRequests && !isDecided && ++connection.sampleCount < MAX_HANDSHAKE_SAMPLE_COUNT) {
-    requestClusterTime(connection);
-  } else if (acceptsClockRequests && !timeUs) {
-    connection.destroy();
-  } else {
-    socket = connection.setTimeout(0);
-  }
+  const receivedUs = getMonotonicUs();
+  recordSample({ requestedUs, receivedUs, minOffsetUs: timeUs - receivedUs, maxOffsetUs: timeUs - requestedUs });
+  socket = connection.setTimeout(0);
 }
 
-// The node checks only the present clock, and only since the Welcome, so the gateway flags earlier readings itself.
+// Returns null while the batch must wait for another sample. The node keeps a stored good copy of a flagged reading.
 function encodeTransmission(batch) {
+  const status = Math.max(...batch.stamps.map(judgeTime));
+  if (status === UNDECIDED) return null;
   const message = Buffer.from(batch.message);
-  const quality = batch.isCorrect ? 0 : computeBatchQuality(batch);
-  batch.isCorrect = quality === 0; // This copy may be stored, and a later flag would void it.
-  if (batch.period.epoch !== period.epoch) message.writeUInt16LE(IS_OF_OTHER_CLOCK, 6);
-  if (quality) {
+  if (status > UNDECIDED) {
     message.fill(0, 32, 48); // No claim.
-    for (let offset = HEADER_SIZE; offset < message.length; offset += READING_SIZE) message[offset + 6] |= quality;
+    for (let offset = HEADER_SIZE; offset < message.length; offset += READING_SIZE) message[offset + 6] |= status;
   }
-  message.writeBigInt64LE(BigInt(getMonotonicUs() + lastOffsetUs), 48);
+  if (status !== PROVISIONAL) message.writeUInt16LE(IS_JUDGED, 6);
+  const offsetUs = status === PROVISIONAL ? Math.min(...batch.stamps.map((stamp) => stamp.offsetUs)) : lastOffsetUs;
+  message.writeBigInt64LE(BigInt(getMonotonicUs() + offsetUs), 48);
   return message;
 }
 
@@ -191,8 +186,9 @@ function encodeBatch(batchId, fromUs, untilUs) {
 
 function flushReadings(untilUs) {
   const message = encodeBatch(nextBatchId, reportedUntilUs, untilUs);
-  const stamp = { period, monotonicUs: lastMonotonicUs, offsetUs: lastOffsetUs, isCorrect: false };
-  unacknowledged.set(nextBatchId, { message, ...stamp, sentAtMs: null, retryAtMs: 0 });
+  const lastStamp = { monotonicUs: lastMonotonicUs, offsetUs: lastOffsetUs };
+  const stamps = [readings[0] ?? lastStamp, lastStamp];
+  unacknowledged.set(nextBatchId, { message, stamps, sentAtMs: null, retryAtMs: 0 });
   [nextBatchId, reportedUntilUs, readings] = [(nextBatchId + 1) >>> 0, untilUs, []];
 }
 
@@ -205,8 +201,8 @@ function addReading(line) {
   if (readings.length === MAX_READING_COUNT || (readings.length && lastTimeUs - readings[0].timeUs > 10e6)) {
     flushReadings(lastTimeUs);
   }
-  const timeUs = advanceTime();
-  readings.push({ wireIndex: wireIndices.get(sensorId), value: POSITIONS.get(text) ?? Number(text), timeUs });
+  const [wireIndex, value, timeUs] = [wireIndices.get(sensorId), POSITIONS.get(text) ?? Number(text), advanceTime()];
+  readings.push({ wireIndex, value, timeUs, monotonicUs: lastMonotonicUs, offsetUs: lastOffsetUs });
 }
 
 function handleTick() {
@@ -214,15 +210,18 @@ function handleTick() {
   const needsHeartbeat = socket || timeUs - reportedUntilUs >= OFFLINE_HEARTBEAT_INTERVAL_US;
   if (readings.length || (isInputOpen && needsHeartbeat)) flushReadings(timeUs);
   if (!isInputOpen && !unacknowledged.size) process.exit(0);
-  if (socket?.acceptsClockRequests && socket.requestedAtUs === null && lastMonotonicUs >= nextSampleUs) {
-    nextSampleUs = lastMonotonicUs + MIN_SAMPLE_INTERVAL_US;
-    requestClusterTime(socket);
-  }
+  if (socket?.requestedUs === null && lastMonotonicUs >= lastRequestUs + sampleIntervalUs) requestClusterTime(socket);
+  if (socket?.requestedUs && lastMonotonicUs - socket.requestedUs > SAMPLE_INTERVAL_US) socket.destroy();
   const nowMs = performance.now();
   for (const batch of socket ? unacknowledged.values() : []) {
     if (batch.sentAtMs === null && nowMs >= batch.retryAtMs) {
+      const message = encodeTransmission(batch);
+      if (!message) {
+        sampleIntervalUs = MIN_SAMPLE_INTERVAL_US;
+        continue;
+      }
       batch.sentAtMs = nowMs;
-      socket.write(encodeTransmission(batch));
+      socket.write(message);
     } else if (batch.sentAtMs !== null && nowMs - batch.sentAtMs > RESPONSE_TIMEOUT_MS) {
       socket.destroy();
       break;
@@ -244,11 +243,6 @@ function handleMessage(connection, dialled, message) {
     if (isBehindProxy && type === WELCOME) connectionCount = 0;
   }
   if (type === WELCOME) {
-    connection.acceptsClockRequests = content.accepts_clock_requests;
-    for (const batch of unacknowledged.values()) {
-      // No copy of a batch after the newest stored claim is in the log, so it is judged again.
-      if (batch.message.readBigInt64LE(40) > (content.stored_until_us ?? Infinity)) batch.isCorrect = false;
-    }
     handleClusterTime(connection, content.time_us);
     if (!wireIndices) startReading();
     if (content.sensors) {
@@ -257,13 +251,13 @@ function handleMessage(connection, dialled, message) {
     }
   } else if (type === CLOCK_RESPONSE) {
     handleClusterTime(connection, content.time_us);
-  } else if (type === CLOCK_WARNING && connection.requestedAtUs === null) {
-    requestClusterTime(connection);
   } else if (type === FAILURE && content.code !== "unavailable") {
     exitWithError(content.message);
   } else if (type === REFUSAL && unacknowledged.has(content.batch_id)) {
     const retryAtMs = performance.now() + content.retry_after_ms * (1 + Math.random() / 4);
-    Object.assign(unacknowledged.get(content.batch_id), { sentAtMs: null, retryAtMs, isCorrect: false });
+    Object.assign(unacknowledged.get(content.batch_id), { sentAtMs: null, retryAtMs });
+    if (content.clock) extrapolationEndUs = 0; // The machine may have been paused, so wait for a sample.
+    while (content.clock === "disputed" && isRefuted(samples.at(-1), lastOffsetUs)) samples.pop();
     if (content.cause === "unavailable") connection.destroy();
   } else if (type === REJECTION) {
     console.error(content.message);
@@ -280,7 +274,7 @@ function startReading() {
 function connectToNextReplica() {
   const [host, port] = replicas[connectionCount++ % replicas.length];
   const connection = caPath ? tls.connect({ host, port, ca: readFileSync(caPath) }) : net.connect({ host, port });
-  Object.assign(connection, { requestedAtUs: getMonotonicUs(), sampleCount: 0 });
+  connection.requestedUs = lastRequestUs = getMonotonicUs();
   let received = Buffer.alloc(0);
   connection.setNoDelay(true).setTimeout(5 * RESPONSE_TIMEOUT_MS, () => connection.destroy());
   connection.write(encodeHello());

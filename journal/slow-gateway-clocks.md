@@ -1,5 +1,7 @@
 # Slow gateway clocks
 
+This is the design of releases 0.2.0 to 0.4.0. Only the Welcome's proof remains; see [clock-proofs.md](clock-proofs.md).
+
 ## Problem
 
 A gateway whose clock was an hour slow had its readings stored unflagged. They looked like a replay, and became `observed`

@@ -129,6 +129,14 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.instance }} disagrees with the cluster clock."
 
+      - alert: GridtwinClockDisputed
+        expr: >-
+          gridtwin_ingest_clock_disputed > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Most gateways of {{ $labels.instance }} contradict the cluster clock, and are refused."
+
       - alert: GridtwinEventLoopBlocked
         expr: >-
           histogram_quantile(0.9, rate(gridtwin_event_loop_delay_seconds_bucket{role=~"log|sequencer|api"}[2m])) > 0.05

@@ -9,6 +9,7 @@ from gridtwin.errors import InvalidInputError
 from gridtwin.model.sensors import Quality
 from tests.compatibility.test_stored_cluster import extract_archive
 from tests.ingest.harness import TIMEOUT_S, start_shard
+from tests.ingest.test_clock_verdicts import simulate_reboot
 from tests.telemetry.support import OPEN
 
 RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"]
@@ -20,8 +21,9 @@ def read_sensors(directory):
 
 
 @pytest.mark.parametrize("release", RELEASES)
-async def test_every_spooled_reading_is_delivered(tmp_path, release):
+async def test_every_spooled_reading_is_delivered(tmp_path, monkeypatch, release):
     """Only release 0.4.0 has recorded that its clock was slow at the last reading."""
+    simulate_reboot(monkeypatch)
     extract_archive(f"spool-{release}.tar.xz", tmp_path)
     async with start_shard(tmp_path) as shard, shard.create_client(spool_directory=shard.spool_directory) as client:
         await client.drain(TIMEOUT_S)

@@ -9,9 +9,11 @@ import pytest
 
 from gridtwin.client.gateway_addresses import AddressBook
 from gridtwin.client.gateway_clock import GatewayClock
+from gridtwin.client.gateway_clock_verdicts import ClockStamp
 from gridtwin.client.gateway_delivery import Callbacks, Delivery
 from gridtwin.client.gateway_link import Link
 from gridtwin.client.spool import Spool
+from gridtwin.client.spool_records import SpoolRecord
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.ingest.admission import MAX_PENDING_BYTES
 from gridtwin.model.frame import Evidence
@@ -286,7 +288,7 @@ def test_a_spool_has_one_user_and_one_gateway(tmp_path):
 
 def test_a_damaged_spool_yields_its_intact_batches_and_is_kept(tmp_path):
     spool = Spool(tmp_path, "gw-a")
-    locations = spool.write_batches([Batch(bytes([number]) * 20, number) for number in (1, 2, 3, 4)])
+    locations = spool.write_batches([SpoolRecord(Batch(bytes([number]) * 20, number)) for number in (1, 2, 3, 4)])
     spool.close()
     (path,) = tmp_path.glob("*.spool")
     data = bytearray(path.read_bytes()[:-5])
@@ -303,7 +305,7 @@ def test_a_damaged_spool_yields_its_intact_batches_and_is_kept(tmp_path):
 @pytest.mark.parametrize("damage", ["size too large", "size of two records", "zeroed sector"])
 def test_a_damaged_size_in_a_spool_hides_no_later_record(tmp_path, damage):
     spool = Spool(tmp_path, "gw-a")
-    locations = spool.write_batches([Batch(bytes([1]) * 20, number) for number in range(1, 31)])
+    locations = spool.write_batches([SpoolRecord(Batch(bytes([1]) * 20, number)) for number in range(1, 31)])
     spool.close()
     (path,) = tmp_path.glob("*.spool")
     offset, size = locations[1].offset + 4, locations[1].size
@@ -364,7 +366,7 @@ async def test_only_the_newest_batches_are_resent_after_leaving_a_slow_replica(s
 def test_a_link_that_becomes_slow_but_is_not_full_carries_every_flush(monkeypatch):
     clock = SimpleNamespace(monotonic=lambda: now_s)
     monkeypatch.setattr("gridtwin.client.gateway_delivery.time", clock)
-    callbacks = Callbacks(None, None, None, print, print, GatewayClock(get_system_time_us, 1.0))
+    callbacks = Callbacks(None, None, None, print, print, print, GatewayClock(get_system_time_us, 1.0, True))
     delivery = Delivery(AddressBook([Address("127.0.0.1", 1)]), lambda _: None, None, callbacks)
     live = delivery.live
     live.link.connection = SimpleNamespace(retry_time_s=0.0, transport=SimpleNamespace(write=len))
@@ -373,14 +375,14 @@ def test_a_link_that_becomes_slow_but_is_not_full_carries_every_flush(monkeypatc
         for batch_id, item in list(live.in_flight.items()):
             if now_s - item.sent_s >= latency_s:
                 live.handle_acknowledgement(batch_id)
-        delivery.submit_live(Batch(b"", NOW_US))
+        delivery.submit_live(Batch(b"", NOW_US), ClockStamp(0, 0, 0, ()))
     assert not live.queue
     assert len(live.in_flight) == 9
 
 
 async def test_a_spooled_batch_is_sent_after_a_shortage_of_descriptors(shard, tmp_path, monkeypatch):
     spool = Spool(tmp_path, "gw-a")
-    spool.write_batches(create_batches(0, get_system_time_us() - 3600 * 10**6, 1.0))
+    spool.write_batches([SpoolRecord(*create_batches(0, get_system_time_us() - 3600 * 10**6, 1.0))])
     spool.close()
     acknowledged = []
     client = shard.create_client(spool_directory=tmp_path, on_acknowledged=acknowledged.append)

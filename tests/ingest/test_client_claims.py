@@ -11,6 +11,7 @@ from gridtwin.model.sensors import Quality
 from gridtwin.model.times import get_system_time_us
 from tests.ingest.harness import TIMEOUT_S, AdjustableClock, wait_until, wait_until_reported
 from tests.ingest.test_client import has_position
+from tests.ingest.test_clock_verdicts import simulate_reboot
 from tests.telemetry.support import CLOSED, OPEN, build_view, create_payload
 
 HOUR_US = 3600 * 10**6
@@ -172,7 +173,7 @@ async def test_a_spooled_future_report_is_flagged_after_a_reboot(shard, monkeypa
         client.disconnect()
         future_us = get_system_time_us() + 2_000_000
         client.report("q-change", 5.0, future_us)
-    monkeypatch.setattr("gridtwin.client.spool.read_boot_id", lambda: 12345)
+    simulate_reboot(monkeypatch)
     await wait_until(lambda: get_system_time_us() > future_us)
     async with shard.create_client(spool_directory=shard.spool_directory) as client:
         await client.drain(TIMEOUT_S)

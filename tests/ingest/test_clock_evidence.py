@@ -4,8 +4,7 @@ import asyncio
 
 import pytest
 
-from gridtwin.client.gateway_clock_verdicts import ClockPeriod, ClockSample, ClockStamp, ClockStatus, TimeSource
-from gridtwin.client.spool import Spool
+from gridtwin.client.gateway_clock_verdicts import Boot, ClockSample, ClockStamp, judge_stamp
 from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol.batch import create_batches
 from tests.ingest.harness import TIMEOUT_S, AdjustableClock, wait_until
@@ -15,7 +14,6 @@ from tests.ingest.test_clock_verdicts import (
     gateway_machine,
     pause_machine,
     read_qualities,
-    send_with_clock,
     simulate_reboot,
 )
 from tests.telemetry.support import get_wire_index
@@ -68,12 +66,13 @@ async def test_an_acknowledged_reading_that_is_reported_again_after_a_pause_stay
 @pytest.mark.parametrize("restarts", [False, True])
 async def test_a_step_in_an_outage_is_judged_after_a_reboot(shard, monkeypatch, restarts):
     clock = AdjustableClock()
-    async with shard.create_client(clock=clock, spool_directory=shard.spool_directory) as client:
+    options = {"clock": clock, "spool_directory": shard.spool_directory, "may_be_paused": False}
+    async with shard.create_client(**options) as client:
         client.disconnect()
         for value, clock.offset_s in enumerate((0, -20, 20, 0)):
             if restarts:
                 await client.close()
-                client = shard.create_client(clock=clock, spool_directory=shard.spool_directory)
+                client = shard.create_client(**options)
             client.report("v", value)
             client.flush()
         await client.close()
@@ -95,7 +94,6 @@ async def test_a_pause_in_an_outage_flags_what_no_node_has_stored(shard, gateway
             client.report("v", 2.0)
             client.flush()
             client.disconnect()
-        await asyncio.sleep(1.5)  # The node judges the last second before a connection itself.
         if not restarts:
             client.start()
             await client.drain(TIMEOUT_S)
@@ -133,18 +131,112 @@ async def test_a_future_report_that_the_link_delays_is_flagged(shard, monkeypatc
     assert read_qualities(shard) == {1: FAST}
 
 
-@pytest.mark.parametrize(("pause_us", "expected"), [(0, ClockStatus.FAST), (2_000_000, ClockStatus.UNVERIFIED)])
-def test_a_delayed_sample_excuses_a_future_report_only_if_it_shows_a_pause(pause_us, expected):
-    period = ClockPeriod(0, ClockSample(0, -100, 100), ClockSample(7_000_000, pause_us + 500, pause_us + 1_400_000))
-    assert ClockStamp(2_000_000, TimeSource.OTHER, monotonic_us=5_600_000, period=period).compute_status() == expected
+@pytest.mark.parametrize(
+    ("end", "is_undecided", "is_flagged"),
+    [
+        (ClockSample(5_600_000, 7_000_000, 500, 1_400_000), True, False),
+        (ClockSample(8_000_000, 8_001_000, -500, 500), False, True),
+        (ClockSample(8_000_000, 8_001_000, 1_999_500, 2_000_500), False, False),
+    ],
+)
+def test_a_future_report_is_excused_only_by_a_sample_that_shows_a_pause(end, is_undecided, is_flagged):
+    boot = Boot(True, (ClockSample(0, 200, -100, 100), end), 20_000_000)
+    verdict = judge_stamp(boot, ClockStamp(0, 5_600_000, 7_600_000, ()))
+    assert (verdict.is_undecided, bool(verdict.flagged_ranges)) == (is_undecided, is_flagged)
 
 
-async def test_a_spool_without_epochs_is_flagged_from_the_start_of_a_proven_error(shard):
-    clock = AdjustableClock(-20)
-    await send_with_clock(shard, 1.0, start_us := clock(), -20)
-    spool = Spool(shard.spool_directory, "gw-a")
-    spool.write_batches(create_batches(get_wire_index("v"), [start_us + 100_000, start_us - 5_000_000], [2.0, 3.0]))
-    spool.close()
-    await wait_until(lambda: all(shard.servers[index]._wrong_clocks._clocks for index in range(3)))
-    await replay_spool(shard, clock)
-    assert read_qualities(shard) == {1: SLOW, 2: SLOW, 3: 0}
+async def test_a_single_resent_reading_with_the_present_time_of_a_slow_clock_stays_good(shard):
+    async with shard.create_client(clock=AdjustableClock(-7)) as slow_client:
+        time_us = get_system_time_us() - 7_000_000
+        async with shard.create_client() as client:
+            client.report("v", 1.0, time_us)
+            await client.drain(TIMEOUT_S)
+        slow_client.report("v", 1.0, time_us)
+        await slow_client.drain(TIMEOUT_S)
+    assert read_qualities(shard) == {1: 0}
+
+
+async def test_a_pause_in_an_outage_has_no_date_and_flags_the_backlog_from_before_it(shard, gateway_machine):
+    async with shard.create_client(clock=gateway_machine) as client:
+        client.disconnect()
+        client.report("v", 1.0)
+        client.flush()
+        pause_machine(gateway_machine, 2)
+        client.start()
+        await client.drain(TIMEOUT_S)
+    assert read_qualities(shard) == {1: SLOW}
+
+
+@pytest.mark.parametrize("step_s", [0, 2])
+async def test_a_reboot_flags_the_unproven_backlog_of_a_machine_that_may_be_paused(
+    shard, gateway_machine, monkeypatch, step_s
+):
+    clock = AdjustableClock()
+    async with shard.create_client(clock=clock, spool_directory=shard.spool_directory) as client:
+        client.disconnect()
+        pause_machine(gateway_machine, 2)
+        clock.offset_s = step_s - 2
+        client.report("v", 1.0)
+    simulate_reboot(monkeypatch)
+    await replay_spool(shard)
+    assert read_qualities(shard) == {1: FAST if step_s else SLOW}
+
+
+@pytest.mark.parametrize("has_sample", [False, True])
+async def test_a_boot_that_never_reached_the_cluster_is_flagged(shard, monkeypatch, has_sample):
+    options = {"spool_directory": shard.spool_directory, "may_be_paused": False}
+    await replay_spool(shard)
+    with monkeypatch.context() as patch:
+        if not has_sample:
+            simulate_reboot(patch)
+        client = shard.create_client(**options)
+        client.report("v", 1.0)
+        await client.close()
+    monkeypatch.setattr("gridtwin.client.gateway_clock.read_boot_id", lambda: 54321)
+    await replay_spool(shard)
+    assert read_qualities(shard) == {1: 0 if has_sample else SLOW}
+
+
+async def test_a_proof_outlasts_a_reboot(shard, monkeypatch):
+    async with shard.create_client(spool_directory=shard.spool_directory) as client:
+        client.disconnect()
+        client.report("v", 1.0)
+    async with shard.create_client(spool_directory=shard.spool_directory) as client:
+        monkeypatch.setattr(client._delivery.replay, "handle_tick", lambda _: None)
+        await client.wait_until_connected(TIMEOUT_S)
+    assert not read_qualities(shard)
+    simulate_reboot(monkeypatch)
+    await replay_spool(shard)
+    assert read_qualities(shard) == {1: 0}
+
+
+async def test_a_lost_batch_without_a_claim_is_judged_again_after_a_pause(shard, gateway_machine):
+    async with shard.create_client(clock=gateway_machine) as client:
+        await wait_until(shard.list_intervals)
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(client._delivery.live, "write_message", lambda _: None)
+            pause_machine(gateway_machine, 2)
+            (batch,) = create_batches(get_wire_index("v"), gateway_machine(), 1.0)
+            client.submit_encoded(batch.body, batch.base_time_us, 0)
+            client.disconnect()
+        await asyncio.sleep(1.5)
+        client.start()
+        await client.drain(TIMEOUT_S)
+    assert read_qualities(shard) == {1: SLOW}
+
+
+async def test_a_short_pause_of_the_machine_on_an_open_connection_is_flagged(shard, gateway_machine):
+    async with shard.create_client(clock=gateway_machine) as client:
+        pause_machine(gateway_machine, 2)
+        client.report("v", 1.0)
+        await client.drain(TIMEOUT_S)
+    assert read_qualities(shard) == {1: SLOW}
+
+
+async def test_a_time_that_was_read_before_the_correction_of_a_clock_is_flagged(shard):
+    clock = AdjustableClock(-3600)
+    async with shard.create_client(clock=clock) as client:
+        time_us, clock.offset_s = clock(), 0
+        client.report("v", 1.0, time_us)
+        await client.drain(TIMEOUT_S)
+    assert read_qualities(shard) == {1: SLOW}

@@ -11,7 +11,8 @@ import numpy as np
 import pytest
 
 from gridtwin.client.gateway_clock import GatewayClock
-from gridtwin.client.spool import Spool, create_record
+from gridtwin.client.spool import Spool
+from gridtwin.client.spool_records import SpoolRecord
 from gridtwin.model.times import get_monotonic_time_us, get_system_time_us
 from gridtwin.protocol.batch import READING_DTYPE, create_batches, decode_batch
 from tests.ingest.harness import TIMEOUT_S, AdjustableClock, start_shard, wait_until
@@ -31,8 +32,19 @@ def monotonic_clock(monkeypatch):
     return clock
 
 
+def create_stamp(clock, batch):
+    clock.advance_time()
+    return clock.create_stamp(batch, clock.get_state())
+
+
+def judge_batch(clock, batch, stamp):
+    verdict = clock.judge_stamp(stamp)
+    assert not verdict.is_undecided
+    return decode_batch(clock.encode_batch(batch, 1, stamp, verdict))
+
+
 def list_qualities(clock, batch, stamp):
-    body = decode_batch(clock.encode_batch(batch, 1, stamp)).body
+    body = judge_batch(clock, batch, stamp).body
     return (np.frombuffer(body, READING_DTYPE)["stamp"] & 0xFF).tolist()
 
 
@@ -51,13 +63,12 @@ async def test_later_small_steps_do_not_flag_a_late_reading(tmp_path):
         assert read_qualities(shard) == {1: 0}
 
 
-async def test_restarts_keep_the_period_of_a_later_spool_segment(tmp_path, gateway_machine, monkeypatch):
+async def test_restarts_change_no_verdict_of_a_later_spool_segment(tmp_path, gateway_machine, monkeypatch):
     monkeypatch.setattr("gridtwin.client.spool.MAX_SEGMENT_BYTES", 1)
     async with start_shard(tmp_path) as shard:
         directory = shard.spool_directory
         async with shard.create_client(spool_directory=directory) as client:
             client.disconnect()
-            pause_machine(gateway_machine, 2)  # The wall clock is corrected at once.
             for value in (1.0, 2.0):
                 client.report("v", value)
                 client.flush()
@@ -76,8 +87,8 @@ async def test_restarts_keep_the_period_of_a_later_spool_segment(tmp_path, gatew
         for location in spool.recovered:
             if location.segment_number < spool.recovered[-1].segment_number:
                 spool.release_batch(location)
-        spool.save_samples(None)
         spool.close()
+        pause_machine(gateway_machine, 2)
         await replay_spool(shard)
         assert read_qualities(shard) == {1: 0, 2: 0}
 
@@ -106,25 +117,20 @@ async def test_a_late_reading_does_not_make_its_batch_good_after_a_pause(shard, 
 @pytest.mark.parametrize(("last_s", "has_claim"), [(14, False), (20, False), (14, True), (20, True)])
 def test_a_restart_changes_no_verdict_of_late_readings(tmp_path, monotonic_clock, errors_s, last_s, has_claim):
     """The clock has `errors_s` at 0, 10 and 30 s. Readings from 5 s to `last_s` are reported and spooled at 20 s."""
-    clock = GatewayClock(lambda: ORIGIN_US + monotonic_clock.time_us, math.inf)
+    clock = GatewayClock(lambda: ORIGIN_US + monotonic_clock.time_us, math.inf, True)
     for monotonic_clock.time_us, error_s in zip((0, 10**7), errors_s, strict=False):
         clock.record_cluster_time(clock.read_time_us() - error_s * 10**6, monotonic_clock.time_us)
     monotonic_clock.time_us = 20 * 10**6
     (batch,) = create_batches(0, ORIGIN_US + np.arange(5, last_s + 1) * 10**6, 1.0)
     if has_claim:
         batch.reported_from_us, batch.reported_until_us = batch.base_time_us, ORIGIN_US + last_s * 10**6
-    stamp = clock.find_stamp(batch)
-    with contextlib.closing(Spool(tmp_path, "gw-a")) as spool:
-        spool.write_batches([create_record(batch, stamp)])
-    with contextlib.closing(Spool(tmp_path, "gw-a")) as spool:
-        next_clock = GatewayClock(clock.read_time_us, math.inf)
-        next_clock.adopt_stamps(spool.recovered_stamps, None)
-        spooled_batch = spool.read_batch(spool.recovered[0])
+    stamp = create_stamp(clock, batch)
+    next_clock, spooled_batch, spooled_stamp = restart_clock(tmp_path, clock, batch, stamp)
     monotonic_clock.time_us = 30 * 10**6
     for item in (clock, next_clock):
         item.record_cluster_time(clock.read_time_us() - errors_s[2] * 10**6, monotonic_clock.time_us)
-    expected = decode_batch(clock.encode_batch(batch, 1, stamp))
-    assert decode_batch(next_clock.encode_batch(spooled_batch, 1, spool.recovered_stamps[0])) == expected
+    expected = judge_batch(clock, batch, stamp)
+    assert judge_batch(next_clock, spooled_batch, spooled_stamp) == expected
     assert any(errors_s) or bytes(expected.body) == bytes(batch.body)
 
 
@@ -142,24 +148,24 @@ async def test_close_spools_the_unacknowledged_batches_if_its_flush_fails(shard,
 
 
 def test_small_steps_do_not_flag_an_earlier_late_reading_after_several_samples(monotonic_clock):
-    clock = GatewayClock(lambda: ORIGIN_US + monotonic_clock.time_us + monotonic_clock.offset_us, math.inf)
+    clock = GatewayClock(lambda: ORIGIN_US + monotonic_clock.time_us + monotonic_clock.offset_us, math.inf, True)
     clock.record_cluster_time(ORIGIN_US, 0)
     monotonic_clock.time_us = 5 * 10**6
     (batch,) = create_batches(0, ORIGIN_US + np.array([3, 5]) * 10**6, 1.0)
-    stamp = clock.find_stamp(batch)
+    stamp = create_stamp(clock, batch)
     for monotonic_clock.time_us, monotonic_clock.offset_us in ((20 * 10**6, -600_000), (22 * 10**6, -1_200_000)):
         clock.advance_time()
     for monotonic_clock.time_us in range(25 * 10**6, 29 * 10**6, 10**6):
         clock.record_cluster_time(ORIGIN_US + monotonic_clock.time_us, monotonic_clock.time_us)
         assert clock.is_wrong
         assert list_qualities(clock, batch, stamp) == [0, 0]
-        assert list_qualities(clock, batch, clock.find_stamp(batch)) == [0, 0]
+        assert list_qualities(clock, batch, create_stamp(clock, batch)) == [0, 0]
 
 
 @pytest.mark.parametrize("drift_rate", [-100e-6, 100e-6])
 def test_a_clock_that_small_steps_keep_correct_flags_no_history(monotonic_clock, drift_rate):
     """In an outage of 8 h, a step corrects the oscillator's drift every 10 minutes. The history is reported later."""
-    clock = GatewayClock(lambda: ORIGIN_US + monotonic_clock.time_us + monotonic_clock.offset_us, math.inf)
+    clock = GatewayClock(lambda: ORIGIN_US + monotonic_clock.time_us + monotonic_clock.offset_us, math.inf, True)
     clock.record_cluster_time(ORIGIN_US, 0)
     batches = []
     for monotonic_clock.time_us in range(600 * 10**6, 8 * 3600 * 10**6, 600 * 10**6):
@@ -169,12 +175,12 @@ def test_a_clock_that_small_steps_keep_correct_flags_no_history(monotonic_clock,
     for _ in range(3):
         monotonic_clock.time_us += 10**7
         clock.record_cluster_time(clock.read_time_us(), monotonic_clock.time_us)
-        assert [list_qualities(clock, batch, clock.find_stamp(batch)) for batch in batches] == [[0]] * len(batches)
+        assert [list_qualities(clock, batch, create_stamp(clock, batch)) for batch in batches] == [[0]] * len(batches)
 
 
 async def test_a_pause_on_an_open_connection_is_noticed_after_the_first_batch(shard, gateway_machine, monkeypatch):
-    monkeypatch.setattr("gridtwin.client.gateway_clock.SAMPLE_INTERVAL_S", math.inf)
-    monkeypatch.setattr("gridtwin.ingest.clocks.MAX_UNPROVEN_DURATION_US", math.inf)
+    monkeypatch.setattr("gridtwin.client.gateway_clock.SAMPLE_INTERVAL_US", math.inf)
+    monkeypatch.setattr("gridtwin.ingest.commit.MAX_UNPROVEN_DURATION_S", math.inf)
     async with shard.create_client(clock=gateway_machine) as client:
         await wait_until(shard.list_intervals)
         pause_machine(gateway_machine, 2)
@@ -184,9 +190,12 @@ async def test_a_pause_on_an_open_connection_is_noticed_after_the_first_batch(sh
     assert read_qualities(shard) == {1: SLOW}
 
 
-async def test_a_delay_on_an_open_connection_causes_no_flag_or_refusal(shard, monkeypatch):
-    on_refused = Mock()
-    async with shard.create_client(on_refused=on_refused) as client:
+@pytest.mark.parametrize("may_be_paused", [False, True])
+async def test_a_delay_on_an_open_connection_causes_no_flag_and_no_new_connection(shard, monkeypatch, may_be_paused):
+    """Only a machine that may be paused must resend the delayed batches, with a proof."""
+    on_refused, on_connected = Mock(), Mock()
+    options = {"on_refused": on_refused, "on_connected": on_connected, "may_be_paused": may_be_paused}
+    async with shard.create_client(**options) as client:
         await wait_until(shard.list_intervals)
         live, messages = client._delivery.live, []
         monkeypatch.setattr(live.link, "handle_tick", lambda _: None)
@@ -200,12 +209,12 @@ async def test_a_delay_on_an_open_connection_causes_no_flag_or_refusal(shard, mo
         client.report("v", 2.0)
         await client.drain(TIMEOUT_S)
     assert read_qualities(shard) == {1: 0, 2: 0}
-    on_refused.assert_not_called()
+    assert (on_refused.called, on_connected.call_count) == (may_be_paused, 1)
 
 
 def create_stepped_clock(monotonic_clock, offsets_s, interval_s=1.0):
     """The clock is exact until it steps to the first of `offsets_s` at 21 s. It is advanced every 50 ms."""
-    clock = GatewayClock(lambda: ORIGIN_US + monotonic_clock.time_us + monotonic_clock.offset_us, math.inf)
+    clock = GatewayClock(lambda: ORIGIN_US + monotonic_clock.time_us + monotonic_clock.offset_us, math.inf, True)
     monotonic_clock.time_us = 18 * 10**6
     clock.record_cluster_time(clock.read_time_us(), monotonic_clock.time_us)
     steps = {round((21 + index * interval_s) * 1e6): round(item * 1e6) for index, item in enumerate(offsets_s)}
@@ -215,18 +224,15 @@ def create_stepped_clock(monotonic_clock, offsets_s, interval_s=1.0):
     return clock
 
 
-def restart_clock(directory, clock):
-    """Return the clock of the next process, and the spool's first batch and its stamp."""
+def restart_clock(directory, clock, batch, stamp):
+    """Spool `batch`, and return the clock of the next process, and the batch and the stamp that it reads."""
     with contextlib.closing(Spool(directory, "gw-a")) as spool:
-        next_clock = GatewayClock(clock.read_time_us, math.inf)
-        next_clock.adopt_stamps(spool.recovered_stamps, spool.periods.last_sample)
-        spool.save_samples(None)
+        spool.save_boots(clock.boots, True)
+        spool.write_batches([SpoolRecord(batch, stamp)])
+    with contextlib.closing(Spool(directory, "gw-a")) as spool:
+        next_clock = GatewayClock(clock.read_time_us, math.inf, True)
+        next_clock.adopt_boots(spool.boots)
         return next_clock, spool.read_batch(spool.recovered[0]), spool.recovered_stamps[0]
-
-
-def write_record(directory, batch, stamp):
-    with contextlib.closing(Spool(directory, "gw-a")) as spool:
-        spool.write_batches([create_record(batch, stamp)])
 
 
 @pytest.mark.parametrize("restarts", [False, True])
@@ -244,43 +250,33 @@ def test_a_repeated_time_is_flagged_if_the_clock_was_wrong_at_any_occurrence(
 ):
     clock = create_stepped_clock(monotonic_clock, offsets_s, interval_s)
     (batch,) = create_batches(0, ORIGIN_US + np.array([round(time_s * 1e6) for time_s in expected]), 1.0)
-    stamp = clock.find_stamp(batch)
+    stamp = create_stamp(clock, batch)
     if restarts:
-        write_record(tmp_path, batch, stamp)
-        clock, batch, stamp = restart_clock(tmp_path, clock)
-    assert list_qualities(clock, batch, stamp) == list(expected.values())
+        clock, batch, stamp = restart_clock(tmp_path, clock, batch, stamp)
+    else:
+        assert list_qualities(clock, batch, stamp) == list(expected.values())
     clock.record_cluster_time(ORIGIN_US + monotonic_clock.time_us, monotonic_clock.time_us)
     assert list_qualities(clock, batch, stamp) == list(expected.values())
 
 
-def test_a_resend_of_an_acknowledged_time_stays_good_after_the_clock_repeats_it(monotonic_clock):
-    clock = create_stepped_clock(monotonic_clock, (-0.9, -1.8, -2.7))
-    clock.epoch.period.acknowledged_us = ORIGIN_US, ORIGIN_US + 20_500_000
-    (batch,) = create_batches(0, ORIGIN_US + np.array([20_400_000, 20_600_000]), 1.0)
-    assert list_qualities(clock, batch, clock.find_stamp(batch)) == [0, SLOW]
-
-
-@pytest.mark.parametrize(("time_s", "reboots", "expected"), [(12, False, SLOW), (12, True, 0), (5, False, 0)])
-def test_a_period_stays_open_after_an_undecided_sample_and_a_restart(
-    tmp_path, monotonic_clock, monkeypatch, time_s, reboots, expected
-):
-    """A batch from before the undecided sample at 10 s may be stored as good. Another boot's sample proves nothing."""
-    clock = GatewayClock(lambda: ORIGIN_US + monotonic_clock.time_us, math.inf)
+@pytest.mark.parametrize(("time_s", "reboots"), [(12, False), (12, True), (5, False)])
+def test_an_undecided_sample_is_no_proof_after_a_restart(tmp_path, monotonic_clock, monkeypatch, time_s, reboots):
+    """The sample at 10 s has a round trip of 1.5 s, and the next one shows a pause. Another boot's proves nothing."""
+    clock = GatewayClock(lambda: ORIGIN_US + monotonic_clock.time_us, math.inf, True)
     clock.record_cluster_time(ORIGIN_US, 0)
     (batch,) = create_batches(0, ORIGIN_US + time_s * 10**6, 1.0)
     for monotonic_clock.time_us in sorted([time_s * 10**6, 10**7]):
         if monotonic_clock.time_us == 10**7:
-            assert not clock.record_cluster_time(clock.read_time_us(), monotonic_clock.time_us - 1_500_000)
+            clock.record_cluster_time(clock.read_time_us(), monotonic_clock.time_us - 1_500_000)
         else:
-            stamp = clock.find_stamp(batch)
-    write_record(tmp_path, batch, stamp)
+            stamp = create_stamp(clock, batch)
+    assert clock.judge_stamp(stamp).is_undecided
     if reboots:
         simulate_reboot(monkeypatch)
     monotonic_clock.time_us = 20 * 10**6
-    for _ in range(2):
-        clock, batch, stamp = restart_clock(tmp_path, clock)
-    clock.record_cluster_time(clock.read_time_us() + 20 * 10**6, monotonic_clock.time_us)
-    assert list_qualities(clock, batch, stamp) == [expected]
+    clock, batch, stamp = restart_clock(tmp_path, clock, batch, stamp)
+    clock.record_cluster_time(clock.read_time_us() + (0 if reboots else 20 * 10**6), monotonic_clock.time_us)
+    assert list_qualities(clock, batch, stamp) == [SLOW]
 
 
 @pytest.mark.parametrize("pause_s", [2, 20])
@@ -292,11 +288,3 @@ async def test_a_pause_after_an_undecided_sample_is_judged_after_a_restart(shard
         client.report("v", 1.0)
     await replay_spool(shard, gateway_machine)
     assert read_qualities(shard) == {1: SLOW}
-
-
-def test_a_later_acknowledgement_does_not_clear_the_flag_of_a_repeated_time(monotonic_clock):
-    clock = create_stepped_clock(monotonic_clock, (-0.9, -1.8, -2.7))
-    (batch,) = create_batches(0, ORIGIN_US + 20_400_000, 1.0)
-    stamp = clock.find_stamp(batch)
-    clock.epoch.period.acknowledged_us = ORIGIN_US, ORIGIN_US + 20_500_000
-    assert list_qualities(clock, batch, stamp) == [SLOW]

@@ -7,11 +7,13 @@ from types import SimpleNamespace
 import pytest
 
 from gridtwin.client.spool import Spool
+from gridtwin.client.spool_records import SpoolRecord
 from gridtwin.errors import UnavailableError
 from gridtwin.ingest.server import IngestServer
 from gridtwin.model.sensors import Quality
 from gridtwin.model.times import get_monotonic_time_us, get_system_time_us
 from gridtwin.protocol.batch import Batch, create_batches, encode_batch
+from gridtwin.protocol.gateway import ClockResponse
 from gridtwin.runtime.clock import WallTime
 from tests.ingest.harness import TIMEOUT_S, AdjustableClock, wait_until
 from tests.ingest.test_client import get_connected_index
@@ -26,7 +28,8 @@ def read_qualities(shard):
 
 
 def simulate_reboot(monkeypatch):
-    monkeypatch.setattr("gridtwin.client.spool.read_boot_id", lambda: 12345, raising=False)
+    for module in ("gateway_clock", "spool"):
+        monkeypatch.setattr(f"gridtwin.client.{module}.read_boot_id", lambda: 12345)
 
 
 @pytest.mark.parametrize("offset_s", [-5, 5, 3600])
@@ -123,6 +126,7 @@ async def test_a_later_drift_does_not_flag_a_reading_of_a_verified_clock(shard):
 
 
 async def test_a_pause_of_the_machine_in_an_outage_is_flagged_after_the_clock_was_stepped(shard, gateway_machine):
+    """A wrong step of 2 s and then a pause would give the second reading the same stamp and samples."""
     clock = AdjustableClock()
     async with shard.create_client(clock=clock) as client:
         client.disconnect()
@@ -135,7 +139,7 @@ async def test_a_pause_of_the_machine_in_an_outage_is_flagged_after_the_clock_wa
         client.report("v", 2.0)
         client.start()
         await client.drain(TIMEOUT_S)
-    assert read_qualities(shard) == {1: SLOW, 2: 0}
+    assert read_qualities(shard) == {1: SLOW, 2: SLOW}
 
 
 async def test_a_resend_after_a_pause_of_the_machine_changes_no_stored_reading(shard, gateway_machine):
@@ -148,7 +152,6 @@ async def test_a_resend_after_a_pause_of_the_machine_changes_no_stored_reading(s
         client.disconnect()
         for log in shard.logs:
             log.resume()
-        await asyncio.sleep(1.5)  # The node judges the last second before a connection itself.
         pause_machine(gateway_machine, 2)
         client.start()
         await client.drain(TIMEOUT_S)
@@ -189,13 +192,13 @@ async def test_a_correction_of_the_cluster_clock_ends_the_verdict_on_an_open_con
 
 
 def delay_welcomes(monkeypatch):
-    send_welcome = IngestServer._send_verified_welcome
+    send_time = IngestServer._send_time
 
-    async def send_delayed_welcome(*arguments):
-        await asyncio.sleep(2.2)
-        await send_welcome(*arguments)
+    def send_delayed_time(server, connection, time_us, create_message):
+        is_delayed = create_message is not ClockResponse and time_us > get_system_time_us() + 10**6
+        asyncio.get_running_loop().call_later(2.2 * is_delayed, send_time, server, connection, time_us, create_message)
 
-    monkeypatch.setattr(IngestServer, "_send_verified_welcome", send_delayed_welcome)
+    monkeypatch.setattr(IngestServer, "_send_time", send_delayed_time)
 
 
 async def test_the_backlog_of_a_fast_clock_is_flagged_after_a_slow_welcome(shard, monkeypatch):
@@ -220,16 +223,18 @@ async def send_with_clock(shard, value, time_us, offset_s, channel="live", index
 
 
 @pytest.mark.parametrize(("offset_s", "expected"), [(-4, SLOW), (2, FAST)])
-async def test_the_backlog_of_a_gateway_without_a_time_in_its_hello_keeps_its_verdict(shard, offset_s, expected):
-    clock = AdjustableClock(offset_s)
-    await send_with_clock(shard, 1.0, start_us := clock(), offset_s)
-    await asyncio.sleep(2)
-    await send_with_clock(shard, 2.0, start_us + 100_000, offset_s, "replay", 1)
-    await send_with_clock(shard, 3.0, start_us - 5_000_000, offset_s, "replay", 1)
-    assert read_qualities(shard) == {1: expected, 2: expected, 3: 0}
+async def test_a_wrong_clock_that_takes_no_samples_flags_all_of_its_backlog_that_is_not_stored(
+    shard, offset_s, expected
+):
+    """It sends the same bytes whether it turned wrong at the start of an outage or at its end."""
+    await send_with_clock(shard, 0.0, good_us := get_system_time_us() - 9_000_000, 0)
+    await send_with_clock(shard, 1.0, start_us := AdjustableClock(offset_s)(), offset_s)
+    for value, time_us in ((0.0, good_us), (2.0, start_us + 100_000), (3.0, start_us - 5_000_000)):
+        await send_with_clock(shard, value, time_us, offset_s, "replay", 1)
+    assert read_qualities(shard) == {0: 0, 1: expected, 2: expected, 3: expected}
 
 
-async def test_a_correction_at_one_replica_ends_the_remembered_verdict_at_the_others(shard):
+async def test_a_resend_through_another_replica_with_a_clock_that_is_slow_again_changes_no_reading(shard):
     await send_with_clock(shard, 1.0, get_system_time_us() - 2_000_000, -2)
     await send_with_clock(shard, 2.0, good_us := get_system_time_us(), 0)
     await asyncio.sleep(3.5)
@@ -245,7 +250,7 @@ async def test_a_correction_at_one_replica_ends_the_remembered_verdict_at_the_ot
 async def test_a_spooled_reading_is_judged_by_the_clock_that_stamped_it(
     shard, monkeypatch, stamping_offset_s, sending_offset_s, expected, has_rebooted
 ):
-    options = {"spool_directory": shard.spool_directory}
+    options = {"spool_directory": shard.spool_directory, "may_be_paused": not has_rebooted}
     async with shard.create_client(clock=AdjustableClock(stamping_offset_s), **options) as client:
         client.disconnect()
         client.report("v", 1.0)
@@ -267,13 +272,15 @@ async def test_readings_from_an_outage_are_judged_by_each_epoch_of_the_clock(sha
     assert read_qualities(shard) == {0: 0, 1: SLOW, 2: FAST, 3: SLOW, 4: 0}
 
 
-async def test_a_spool_without_epochs_is_sent_unflagged(shard):
+@pytest.mark.parametrize(("offset_s", "expected"), [(0, 0), (-3, SLOW), (3, FAST)])
+async def test_a_spool_without_stamps_is_judged_by_the_present_clock_unless_it_is_stored(shard, offset_s, expected):
+    await send_with_clock(shard, 1.0, time_us := get_system_time_us() - 8_000_000, 0)
     spool = Spool(shard.spool_directory, "gw-a")
-    spool.write_batches(create_batches(get_wire_index("v"), get_system_time_us() - 5_000_000, 1.0))
+    spool.write_batches([SpoolRecord(*create_batches(get_wire_index("v"), [time_us, time_us + 1], [1.0, 2.0]))])
     spool.close()
-    async with shard.create_client(clock=AdjustableClock(-5), spool_directory=shard.spool_directory) as client:
+    async with shard.create_client(clock=AdjustableClock(offset_s), spool_directory=shard.spool_directory) as client:
         await client.drain(TIMEOUT_S)
-    assert read_qualities(shard) == {1: 0}
+    assert read_qualities(shard) == {1: 0, 2: expected}
 
 
 async def test_a_standby_connection_does_not_hide_a_step_back(shard):
@@ -285,11 +292,9 @@ async def test_a_standby_connection_does_not_hide_a_step_back(shard):
         await wait_until(lambda: link.connection not in (None, first_connection))
         log.resume()
         await wait_until(lambda: first_connection.is_responsive)
-        for index, server in shard.servers.items():  # The connections are a day old, and the standby has been idle.
-            if shard.logs[index] is log:
-                server._collectors["live"].clocks._last_sent_at_us[:] = 0
+        for server in shard.servers.values():  # The connections are a day old, and the standby has been idle.
             for connection in server._connections:
-                connection.start_time_us = connection.welcome_time_us = connection.welcome_time_us - 86_400 * 10**6
+                connection.welcome_time_us -= 86_400 * 10**6
         link._switch_time_s -= 86_400
         clock.offset_s = -5
         client.report("v", 1.0)
@@ -300,24 +305,26 @@ async def test_a_standby_connection_does_not_hide_a_step_back(shard):
 async def test_a_lag_on_an_idle_connection_is_refused(shard):
     connection = await shard.connect()
     for accepted in shard.servers[0]._connections:
-        accepted.start_time_us = accepted.welcome_time_us = accepted.welcome_time_us - 100 * 10**6
+        accepted.welcome_time_us -= 100 * 10**6
     connection.writer.write(create_message(1, age_s=5, clock_lead_s=-5))
     assert getattr(await connection.receive(), "cause", None) == "unavailable"
     assert not read_qualities(shard)
 
 
-async def test_a_delayed_batch_after_a_correction_is_not_flagged_and_claims_nothing_of_the_slow_clock(shard):
+@pytest.mark.parametrize("delay_us", [0, 2_000_000])
+async def test_a_batch_after_a_correction_is_not_flagged_and_claims_nothing_of_the_slow_clock(shard, delay_us):
     connection = await shard.connect()
     connection.writer.write(create_message(1, values=1.0, age_s=12, clock_lead_s=-12))
     assert await connection.receive() == 1
     for accepted in shard.servers[0]._connections:
-        accepted.start_time_us = accepted.welcome_time_us = accepted.welcome_time_us - 3 * 10**6
-    sent_at_us = get_system_time_us() - 2_000_000
+        accepted.welcome_time_us -= 3 * 10**6
+    sent_at_us = get_system_time_us() - delay_us
     body = create_batches(get_wire_index("v"), sent_at_us, 2.0)[0].body
     from_us = int(shard.read_readings("v")["event_time_us"][0])
     connection.writer.write(encode_batch(Batch(body, sent_at_us, from_us, sent_at_us), 2, sent_at_us))
-    assert await connection.receive() == 2
-    assert (read_qualities(shard), shard.list_intervals()) == ({1: SLOW, 2: 0}, [])
+    response = await connection.receive()
+    assert response.clock == "unproven" if delay_us else response == 2
+    assert (read_qualities(shard), shard.list_intervals()) == ({1: SLOW} if delay_us else {1: SLOW, 2: 0}, [])
 
 
 @pytest.fixture

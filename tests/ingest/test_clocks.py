@@ -1,18 +1,18 @@
 """A slow clock is flagged; a delay and a replay are not."""
 
-import numpy as np
+import asyncio
+from unittest.mock import Mock
+
 import pytest
 
-from gridtwin.ingest.clocks import MAX_UNPROVEN_DURATION_US, ClockMonitor
-from gridtwin.ingest.validation import RESULT_DTYPE, Verdict
 from gridtwin.model.sensors import Quality
 from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol import gateway as wire
-from gridtwin.protocol.batch import HEADER_DTYPE, create_batches, encode_batch
+from gridtwin.protocol.batch import IS_JUDGED, create_batches, encode_batch
 from gridtwin.telemetry.table import TelemetryTable
-from tests.ingest.harness import TIMEOUT_S
+from tests.ingest.harness import TIMEOUT_S, AdjustableClock, wait_until
 from tests.ingest.test_server import create_message
-from tests.telemetry.support import get_layout, get_sensor, get_wire_index
+from tests.telemetry.support import GATEWAY_IDS, get_layout, get_sensor, get_wire_index
 
 FLAGGED = Quality.CLOCK_UNSYNCHRONIZED
 
@@ -56,39 +56,117 @@ async def test_a_replay_is_not_flagged_also_beside_a_clock_that_restarted_in_197
     assert shard.read_readings("v")["quality"].tolist() == [0, 0]
 
 
-async def test_a_batch_that_waited_in_a_socket_is_never_flagged(shard):
-    for age_s in (3, 60):
-        connection = await shard.connect()
-        for accepted in shard.servers[0]._connections:
-            accepted.welcome_time_us -= 100 * 10**6
-        connection.writer.write(create_message(age_s, age_s=age_s, clock_lead_s=-age_s))
-        response = await connection.receive()
-    assert (response.batch_id, response.cause) == (60, "unavailable")
-    assert "clock" in response.message
-    assert shard.read_readings("v")["quality"].tolist() == [0]
+@pytest.mark.parametrize("age_s", [3, 60])
+async def test_a_batch_that_waited_in_a_socket_is_refused_and_never_flagged(shard, age_s):
+    connection = await shard.connect()
+    for accepted in shard.servers[0]._connections:
+        accepted.welcome_time_us -= 100 * 10**6
+    connection.writer.write(create_message(1, age_s=age_s, clock_lead_s=-age_s))
+    response = await connection.receive()
+    assert (response.cause, response.clock, await connection.receive()) == ("unavailable", "unproven", None)
+    assert not shard.entries
 
 
 async def test_a_batch_that_was_sent_with_the_hello_proves_nothing(shard):
     connection = await shard.connect(has_greeting=False)
     hello = wire.encode_control(wire.Hello("gw-a", shard.get_credential("gw-a")))
     connection.writer.write(hello + create_message(1, age_s=3, clock_lead_s=-3))
-    assert [await connection.receive() for _ in range(2)][1] == 1
+    assert [await connection.receive() for _ in range(2)][1].clock == "unproven"
+    assert not shard.entries
+
+
+async def connect_with_time(shard, time_us):
+    connection = await shard.connect(has_greeting=False)
+    connection.writer.write(wire.encode_control(wire.Hello("gw-a", shard.get_credential("gw-a"), time_us=time_us)))
+    assert (await connection.receive()).stored_until_us == 0
+    return connection
+
+
+@pytest.mark.parametrize(("age_s", "flags", "is_stored"), [(3, 0, False), (3, IS_JUDGED, True), (20, 0, True)])
+async def test_a_late_batch_needs_a_proof_or_must_precede_the_hello(shard, age_s, flags, is_stored):
+    now_us = get_system_time_us()
+    connection = await connect_with_time(shard, now_us - 10**7)
+    (batch,) = create_batches(get_wire_index("v"), now_us - age_s * 10**6, 1.0)
+    connection.writer.write(encode_batch(batch, 1, now_us - 3 * 10**6, flags))
+    response = await connection.receive()
+    assert response == 1 if is_stored else (response.cause, response.clock) == ("overloaded", "unproven")
+    assert shard.read_readings("v")["quality"].tolist() == [0] * is_stored
+
+
+async def test_lasting_refusals_renew_the_connection_of_a_gateway_that_sends_no_proof(shard):
+    connection = await connect_with_time(shard, get_system_time_us() - 10**7)
+    causes = []
+    async with asyncio.timeout(TIMEOUT_S):
+        while "unavailable" not in causes:
+            connection.writer.write(create_message(1, age_s=3, clock_lead_s=-3))
+            causes.append((await connection.receive()).cause)
+            await asyncio.sleep(0.1)
+    assert (causes[0], await connection.receive()) == ("overloaded", None)
+
+
+async def test_a_flagged_batch_is_refused_while_its_lookup_fails(shard, monkeypatch):
+    on_refused = Mock()
+    async with shard.create_client(clock=AdjustableClock(-5), on_refused=on_refused) as client:
+        with monkeypatch.context() as patch:
+            patch.setattr(shard, "read_page", Mock(side_effect=OSError("the archive is down")))
+            client.report("v", 1.0)
+            await wait_until(lambda: on_refused.called)
+            assert "the archive is down" in on_refused.call_args.args[1].message
+            assert not shard.read_values("v")
+        await client.drain(TIMEOUT_S)
+    assert shard.read_readings("v")["quality"].tolist() == [FLAGGED]
+
+
+async def test_a_slow_lookup_serves_the_resend_and_delays_no_other_batch(shard, monkeypatch):
+    can_read, read_page, calls = asyncio.Event(), shard.read_page, []
+
+    async def read_slowly(*arguments):
+        calls.append(arguments)
+        await can_read.wait()
+        return await read_page(*arguments)
+
+    monkeypatch.setattr(shard, "read_page", read_slowly)
+    connection, now_us = await shard.connect(), get_system_time_us()
+    (batch,) = create_batches(get_wire_index("v"), now_us - 60 * 10**6, 1.0, FLAGGED)
+    connection.writer.write(encode_batch(batch, 1, now_us, IS_JUDGED) + create_message(2, values=2.0))
+    assert await connection.receive() == 2
+    assert (await connection.receive()).cause == "needs_credit"
+    can_read.set()
+    connection.writer.write(encode_batch(batch, 3, now_us, IS_JUDGED))
+    assert (await connection.receive(), len(calls)) == (3, 1)
+
+
+@pytest.mark.parametrize("offset_s", [-3600, 3600])
+async def test_a_cluster_clock_that_most_gateways_contradict_flags_nothing(shard, offset_s):
+    def move_cluster_clock(step_s):
+        for server in shard.servers.values():
+            server._context.clock._offset_us += step_s * 10**6
+
+    for server in shard.servers.values():  # One shard gets every gateway.
+        server._get_shard = lambda _: shard.logs[0].shard
+    refusals = []
+    options = {"addresses": shard.addresses[:1], "on_refused": lambda _, refusal: refusals.append(refusal.clock)}
+    for index in (1, 2):
+        await shard.stop_node(index)
+    clients = [await shard.create_client(gateway_id, **options).__aenter__() for gateway_id in GATEWAY_IDS]
+    move_cluster_clock(offset_s)
+    await wait_until(lambda: refusals.count("disputed") and all(client.connection_error for client in clients))
+    clients[0].report("v", 1.0)
+    await asyncio.sleep(1.5)
+    assert not shard.read_values("v")
+    move_cluster_clock(-offset_s)
+    await clients[0].drain(TIMEOUT_S)
     assert shard.read_readings("v")["quality"].tolist() == [0]
 
 
-def test_a_lasting_lag_without_proof_renews_the_connection():
-    class Connection:
-        start_time_us, welcome_time_us = 10**15, 0
-
-    monitor, connection = ClockMonitor(1), Connection()
-
-    def check_batch(now_us, lead_us):
-        results = np.zeros(1, RESULT_DTYPE)
-        results["clock_lead_us"] = lead_us
-        monitor.check_batches([connection], bytearray(HEADER_DTYPE.itemsize), results, 10**15 + now_us)
-        return results["verdict"][0]
-
-    period_us = MAX_UNPROVEN_DURATION_US // 10
-    leads_us = [-1_500_000] * 11 + [0] + [-1_500_000] * 12
-    verdicts = [check_batch(index * period_us, lead_us) for index, lead_us in enumerate(leads_us)]
-    assert verdicts == [Verdict.LIVE] * 23 + [Verdict.CLOCK_UNVERIFIED]
+async def test_the_readings_of_a_slow_device_are_good_and_counted_as_late(shard):
+    """They equal late readings of a right device."""
+    async with shard.create_client(addresses=shard.addresses[:1]) as client:
+        for index in (1, 2):
+            await shard.stop_node(index)
+        client.report("v", 1.0, get_system_time_us() - 3_000_000)
+        client.report("p1", 1.0)
+        await client.drain(TIMEOUT_S)
+        (gateway,) = shard.servers[0]._list_connections(None)
+    assert shard.read_readings("v")["quality"].tolist() == [0]
+    assert 2 * gateway.late_reading_count == gateway.reading_count > 0

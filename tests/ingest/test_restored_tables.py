@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from gridtwin.client.gateway_translation import Translation
 from gridtwin.client.spool import Spool
+from gridtwin.client.spool_records import SpoolRecord
 from gridtwin.model.catalog import PointCatalog
 from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol.batch import READING_DTYPE, create_batches
@@ -24,7 +25,7 @@ def write_spool(directory, sensors, values):
     spool = Spool(directory, "gw-a")
     spool.save_sensors(sensors)
     indices = [sensors.ids.index(sensor_id) for sensor_id in values]
-    spool.write_batches(create_batches(indices, get_system_time_us() - 60_000_000, list(values.values())))
+    spool.write_batches([SpoolRecord(*create_batches(indices, get_system_time_us() - 60_000_000, [*values.values()]))])
     spool.close()
 
 

@@ -171,8 +171,6 @@ async def test_a_reading_from_the_future_is_stored_and_marked(shard, age_s, cloc
 
 async def test_a_reading_that_a_fast_clock_can_have_stamped_is_marked_although_its_time_has_come(shard):
     connection = await shard.connect()
-    for accepted in shard.servers[0]._connections:
-        accepted.start_time_us -= 7200 * 10**6
     connection.writer.write(create_message(1, age_s=0, clock_lead_s=3600))
     assert await connection.receive() == 1
     assert shard.read_readings("v")["quality"].tolist() == [Quality.FUTURE]

@@ -4,6 +4,7 @@ import asyncio
 
 import numpy as np
 
+from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol import batch
 from gridtwin.protocol import gateway as wire
 
@@ -20,7 +21,9 @@ class SinkConnection(asyncio.Protocol):
         for message in self.splitter.split_messages(data):
             if message[4] == wire.MessageType.HELLO:
                 self.hello = wire.decode_control(message, wire.Hello)
-                self.transport.write(wire.encode_control(wire.Welcome([])))
+                self.transport.write(wire.encode_control(wire.Welcome([], time_us=get_system_time_us())))
+            elif message[4] == wire.MessageType.CLOCK_REQUEST:
+                self.transport.write(wire.encode_control(wire.ClockResponse(get_system_time_us())))
             elif message[4] == wire.MessageType.BACKLOG:
                 if wire.decode_control(message, wire.Backlog).reading_count:
                     self.transport.write(wire.encode_control(wire.Credit(self.sink.credit)))

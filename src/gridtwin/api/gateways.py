@@ -49,6 +49,7 @@ def _describe_gateway(system: System, health: GatewayHealth, status: GatewayStat
         expected_completion=format_optional_time(health.expected_completion_us),
         clock_lead_s=None if health.clock_lead_us is None else health.clock_lead_us / 1e6,
         invalid_reading_count=health.invalid_reading_count,
+        late_reading_share=health.late_reading_count / health.reading_count if health.reading_count else None,
     )
 
 

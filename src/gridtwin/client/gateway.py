@@ -11,11 +11,17 @@ from typing import Any, Self
 import structlog
 
 from gridtwin.client.gateway_addresses import AddressBook
-from gridtwin.client.gateway_clock import ClockChange, GatewayClock, convert_time_us
-from gridtwin.client.gateway_clock_verdicts import ClockStamp, TimeSource
+from gridtwin.client.gateway_clock import (
+    ClockChange,
+    ClockState,
+    GatewayClock,
+    convert_time_us,
+    detect_pausable_machine,
+)
+from gridtwin.client.gateway_clock_verdicts import ClockStamp
 from gridtwin.client.gateway_delivery import BacklogSource, Callbacks, Delivery
 from gridtwin.client.gateway_link import SslContextSource
-from gridtwin.client.gateway_readings import ReadingBuffer
+from gridtwin.client.gateway_readings import Flush, ReadingBuffer
 from gridtwin.client.gateway_translation import Translation
 from gridtwin.client.spool import Spool
 from gridtwin.client.spool_metadata import SENSOR_TABLE_KEY
@@ -77,6 +83,8 @@ class GatewayClient:
             heartbeats and integrity reports.
         max_buffered_bytes: Above this much unacknowledged data in memory, new readings raise UnavailableError.
         clock: Returns the gateway's time in microseconds since the epoch.
+        may_be_paused: Whether the machine can stop with all of its clocks, as a virtual one can. A time then needs a
+            later sample of the cluster clock as its proof. By default it is False only on x86 without a hypervisor.
         on_refused: Informs only; the client retries by itself.
         on_rejected: Receives the readings that can never be stored. By default they are logged.
         on_gap: Called after a pause of the process or a step of its clock. Report every on-change sensor again.
@@ -93,6 +101,7 @@ class GatewayClient:
         flush_interval_s: float | None = 0.1,
         max_buffered_bytes: int = 64 << 20,
         clock: Callable[[], int] = get_system_time_us,
+        may_be_paused: bool | None = None,
         backlog: BacklogSource | None = None,
         on_acknowledged: Callable[[Batch], None] | None = None,
         on_refused: Callable[[Batch, wire.Refusal], None] | None = None,
@@ -109,7 +118,8 @@ class GatewayClient:
         self._flush_interval_s = flush_interval_s
         self._max_buffered_bytes = max_buffered_bytes
         max_idle_s = min((flush_interval_s or math.inf) + MAX_FLUSH_DELAY_S, MAX_READING_AGE_US / 1e6)
-        self._clock = GatewayClock(clock, max_idle_s)
+        may_be_paused = detect_pausable_machine() if may_be_paused is None else may_be_paused
+        self._clock = GatewayClock(clock, max_idle_s, may_be_paused)
         self._on_connected = on_connected
         self._on_gap = on_gap
         self._spool = None if spool_directory is None else Spool(Path(spool_directory), gateway_id)
@@ -130,7 +140,13 @@ class GatewayClient:
         self._next_save_s = math.inf
         """When to try again to write the sensor table to the spool."""
         callbacks = Callbacks(
-            on_acknowledged, on_refused, on_rejected, self._handle_welcome, self._create_hello, self._clock
+            on_acknowledged,
+            on_refused,
+            on_rejected,
+            self._handle_welcome,
+            self._create_hello,
+            self._create_stamp,
+            self._clock,
         )
         get_ssl_context = ssl_context if callable(ssl_context) else lambda _: ssl_context
         self._address_book = AddressBook(addresses, None if spool_directory is None else Path(spool_directory))
@@ -237,7 +253,7 @@ class GatewayClient:
                 self._buffer.add_repetitions(now_us)
             has_capacity = self._delivery.buffered_bytes <= self._max_buffered_bytes
             needs_heartbeat |= has_capacity and now_us - self._reported_until_us >= OFFLINE_HEARTBEAT_INTERVAL_US
-        self._submit_readings(now_us, self._clock.create_stamp(), needs_heartbeat)
+        self._submit_readings(self._clock.get_state(), needs_heartbeat)
         if self._was_clock_wrong and not self._clock.is_wrong:  # It was corrected without a step.
             self._open_gap(max(self._reported_until_us, now_us))
             self._announce_gap()
@@ -271,16 +287,17 @@ class GatewayClient:
                 self._open_gap(max(self._reported_until_us, self._last_refused_us))
             self._first_refused_us = self._last_refused_us = 0
         self._advance_time()
-        previous_us = self._reported_until_us
-        stamp = self._clock.find_stamp(Batch(body, base_time_us, 0, reported_until_us))
+        previous_us, state = self._reported_until_us, self._clock.get_state()
         if len(body) <= MAX_BODY_SIZE and 0 < previous_us <= reported_until_us:
             self._reported_until_us = reported_until_us
-            self._delivery.submit_live(Batch(body, base_time_us, previous_us, reported_until_us, token), stamp)
+            batch = Batch(body, base_time_us, previous_us, reported_until_us, token)
+            stamp = self._clock.create_stamp(batch, state, max(base_time_us, reported_until_us))
+            self._delivery.submit_live(batch, stamp)
             return
         view = memoryview(body)
         starts = range(0, len(body) or 1, MAX_BODY_SIZE)
         parts = [Batch(view[start : start + MAX_BODY_SIZE], base_time_us, token=token) for start in starts]
-        self._submit_parts([(part, stamp) for part in parts], reported_until_us)
+        self._submit_parts(parts, reported_until_us, state)
 
     async def wait_until_connected(self, timeout_s: float = 30.0) -> None:
         """Raises the log node's error at once if it refuses the credential, and UnavailableError on a timeout."""
@@ -315,7 +332,7 @@ class GatewayClient:
             if self._buffer is not None and len(self._buffer):
                 self.flush()
         except BaseException:  # For example, `clock` has raised it. The buffered readings have their times already.
-            self._submit_readings(self._clock.time_us, self._clock.create_stamp(), False)
+            self._submit_readings(self._clock.get_state(), False)
             raise
         finally:
             self._is_closed = True
@@ -363,7 +380,7 @@ class GatewayClient:
             self._delivery.renew_links()
         if buffer is not None and not self._is_closed:
             is_unclaimed = self._flush_interval_s is not None and previous_us > self._reported_until_us
-            self._submit_readings(previous_us, clock.stamp_before_change, is_unclaimed)
+            self._submit_readings(clock.state_before_change, is_unclaimed)
             buffer.suspend_repetitions(clock.time_us)
         self._open_gap(clock.time_us)
         logger.warning("gateway_interrupted", gateway_id=self.gateway_id, cause=change.name, step_us=clock.step_us)
@@ -379,39 +396,41 @@ class GatewayClient:
         if self._buffer is not None:
             self._buffer.record_gap(end_us)
 
-    def _submit_readings(self, now_us: int, stamp: ClockStamp, needs_heartbeat: bool) -> None:
-        """Submit the buffer's readings, and claim the time up to `now_us`, which is that of `stamp`."""
-        assert stamp.epoch is not None
-        claimed_us, start_us = self._reported_until_us or now_us, stamp.epoch.start_us
-        claimed, other = self._buffer.take_batches(now_us, claimed_us, start_us) if self._buffer else ([], [])
-        derive_stamp = self._clock.derive_stamp
-        for batch, source in other:
+    def _create_stamp(self, batch: Batch) -> ClockStamp:
+        self._advance_time()
+        return self._clock.create_stamp(batch, self._clock.get_state())
+
+    def _submit_readings(self, state: ClockState, needs_heartbeat: bool) -> None:
+        """Submit the buffer's readings, and claim the time up to that of `state`."""
+        now_us, flush = state.time_us, Flush([], [], [])
+        if self._buffer is not None:
+            flush = self._buffer.take_batches(now_us, self._reported_until_us or now_us, state.epoch_start_us)
+        for batch in flush.unclaimed:
             is_live = -MAX_CLOCK_LEAD_US <= now_us - batch.base_time_us <= MAX_READING_AGE_US
             submit = self._delivery.submit_live if is_live else self._delivery.submit_replay
-            submit(batch, derive_stamp(stamp, source, batch))
-        if not claimed and not needs_heartbeat:
-            return
-        # The verdict on the gateway's clock decides whether the claim of the last part counts.
-        if not claimed or claimed[-1][1] != TimeSource.GATEWAY:
-            claimed.append((Batch(b"", now_us), TimeSource.GATEWAY))
-        parts = [(batch, derive_stamp(stamp, source, batch, now_us)) for batch, source in claimed]
-        self._submit_parts(parts, now_us)
+            submit(batch, self._clock.create_stamp(batch, state))
+        if flush.invalidations or flush.claimed or needs_heartbeat:
+            parts = [*flush.invalidations, *(flush.claimed or [Batch(b"", now_us)])]
+            self._submit_parts(parts, now_us, state, len(flush.invalidations))
 
-    def _submit_parts(self, parts: list[tuple[Batch, ClockStamp]], reported_until_us: int) -> None:
+    def _submit_parts(
+        self, parts: list[Batch], reported_until_us: int, state: ClockState, invalidation_count: int = 0
+    ) -> None:
         """All parts but the last claim one microsecond, so that the loss of any part is a sequence gap."""
         if reported_until_us:
             if not self._reported_until_us:
-                self._reported_until_us = parts[0][0].base_time_us
+                self._reported_until_us = parts[0].base_time_us
             elif reported_until_us < self._reported_until_us - 1_000_000:
                 # The clock was set back, or the caller reports in no order: the interval starts again.
                 self._reported_until_us = reported_until_us - len(parts)
-            for part, _ in parts:
+            for part in parts:
                 part.reported_from_us = self._reported_until_us
                 self._reported_until_us += 1
-                if part is parts[-1][0]:
+                if part is parts[-1]:
                     self._reported_until_us = max(self._reported_until_us, reported_until_us)
                 part.reported_until_us = self._reported_until_us
-        for part, stamp in parts:
+        for index, part in enumerate(parts):
+            stamp = self._clock.create_stamp(part, state, is_invalidation=index < invalidation_count)
             self._delivery.submit_live(part, stamp)
 
     def _flush_periodically(self) -> None:

@@ -1,263 +1,231 @@
-"""Judges a batch by the samples of the cluster clock before and after it was stamped. It reads no clock.
+"""Judges event times by the samples of the cluster clock that their boot has taken. It reads no clock.
 
-See journal/bugs/J4-J8-Q3-dated-clock-verdicts.md.
+A time is good only if samples bound its error to MAX_CLOCK_LEAD_US. All offsets are from the monotonic clock. That of
+the cluster clock drifts slowly, and rises at once when the machine is paused. So an earlier sample bounds it from
+below, and a later one from above. See journal/clock-proofs.md.
 """
 
-import math
-from collections import deque
-from dataclasses import dataclass, field, replace
+import bisect
+import operator
+from collections.abc import Iterator
 from enum import IntEnum
 from typing import NamedTuple
 
-from gridtwin.protocol.batch import MAX_CLOCK_LEAD_US
+import msgspec
+import numpy as np
+
+from gridtwin.model.sensors import Quality
+from gridtwin.protocol.batch import MAX_CLOCK_LEAD_US, MAX_EVENT_TIME_US, READING_DTYPE, Batch
 
 MAX_DRIFT_RATE = 200e-6
-"""A faster change of a clock's error is not the drift of an oscillator, so it need not have been uniform."""
-MAX_EXTRAPOLATION_US = 15_000_000
-"""How long after a sample its verdict applies while no later one exists."""
-MAX_PERIOD_COUNT = 1024
-MAX_EARLIER_OFFSET_COUNT = 256
+"""A faster change of the cluster clock's offset is not the drift of an oscillator, so it need not have been uniform."""
+MAX_PRECISE_WIDTH_US = 200_000
+"""Another sample would not decide what one with bounds this close leaves undecided."""
+MERGE_TOLERANCE_US = 50_000
+MAX_SAMPLE_COUNT = 256
 
 
 class ClockStatus(IntEnum):
-    """The spool stores these numbers."""
-
-    UNVERIFIED = 1
-    CORRECT = 2
-    SLOW = 3
-    FAST = 4
-
-
-WRONG_STATUSES = (ClockStatus.SLOW, ClockStatus.FAST)
-
-
-class TimeSource(IntEnum):
-    """The origin of a batch's event times. The spool stores these numbers."""
-
-    GATEWAY = 0
-    OTHER = 1
-    """The gateway's clock did not stamp them. They are wrong only if they were in the future when reported."""
-    INVALIDATION = 2
-    """The client added the readings for reports that looked mistimed, as correct ones do to a slow clock."""
+    GOOD = 0
+    PROVISIONAL = 1
+    """Good unless the machine was paused since the last sample. A prompt arrival at a log node excludes that."""
+    UNDECIDED = 2
+    """The batch waits for another sample."""
+    UNSYNCHRONIZED = int(Quality.CLOCK_UNSYNCHRONIZED)
+    """The clock was slow, or no sample will ever prove it right."""
+    FAST = int(Quality.FUTURE)
 
 
 class ClockSample(NamedTuple):
-    """Bounds on the cluster clock minus the monotonic clock."""
+    """A log node has read the cluster clock between two monotonic times, which bounds its offset."""
 
-    monotonic_us: int
+    requested_us: int
+    received_us: int
     min_offset_us: int
     max_offset_us: int
 
     @property
-    def offset_us(self) -> int:
-        return (self.min_offset_us + self.max_offset_us) // 2
+    def width_us(self) -> int:
+        return self.max_offset_us - self.min_offset_us
 
-    def compute_status(self, offset_us: int) -> ClockStatus:
-        """Return what this sample proves about a clock that is `offset_us` ahead of the monotonic clock."""
-        min_lead_us, max_lead_us = offset_us - self.max_offset_us, offset_us - self.min_offset_us
-        if min_lead_us > MAX_CLOCK_LEAD_US:
-            return ClockStatus.FAST
-        if max_lead_us < -MAX_CLOCK_LEAD_US:
-            return ClockStatus.SLOW
-        return ClockStatus.CORRECT if max(max_lead_us, -min_lead_us) <= MAX_CLOCK_LEAD_US else ClockStatus.UNVERIFIED
+    @property
+    def is_precise(self) -> bool:
+        return self.width_us <= MAX_PRECISE_WIDTH_US
 
 
-@dataclass(eq=False, slots=True)
-class ClockPeriod:
-    """The part of an epoch between two samples."""
+class Boot(msgspec.Struct):
+    """What is known about one run of the monotonic clock."""
 
+    may_be_paused: bool
+    samples: tuple[ClockSample, ...] = ()
+    extrapolation_end_us: int | None = 0
+    """The monotonic time up to which the last sample applies without a later one. None once the boot has ended."""
+
+
+class ClockSpan(NamedTuple):
+    """The gateway's clock can have shown the times from `from_us` to `until_us`, inclusive, with `offset_us`."""
+
+    from_us: int
+    until_us: int
     offset_us: int
-    """The latest value of the clock minus the monotonic clock."""
-    start: ClockSample | None = None
-    end: ClockSample | None = None
-    earlier_sample: ClockSample | None = None
-    """Without `start`, the last sample before the step or the restart. It decides only if a reboot precedes `end`."""
-    acknowledged_us: tuple[int, int] | None = None
-    """The first and the last event time of the batches that were sent as good and acknowledged."""
-    stored_until_us: int | None = None
-    """The end of the gateway's newest stored claim, from a Welcome after `end` showed a wrong clock."""
-    start_time_us: int = 0
-    """Event times up to this one belong to earlier periods of the epoch."""
-    earlier_offsets: tuple[tuple[int, int, int], ...] = ()
-    """For each small step of the clock, the monotonic times between which it occurred, and `offset_us` before it."""
-    is_undecided: bool = False
-    """The round trip of `end` was too long to judge the clock, so the next sample of the same boot replaces it."""
-    inherited_end: ClockSample | None = None
-    """The undecided `end` of an earlier process, which may have sent the batches before it with its verdict."""
-
-    def record_step(self, from_monotonic_us: int, until_monotonic_us: int) -> None:
-        """Call it before `offset_us` changes."""
-        if len(self.earlier_offsets) < MAX_EARLIER_OFFSET_COUNT:
-            self.earlier_offsets += ((from_monotonic_us, until_monotonic_us, self.offset_us),)
-
-    def is_acknowledged(self, time_us: int) -> bool:
-        return self.acknowledged_us is not None and self.acknowledged_us[0] <= time_us <= self.acknowledged_us[1]
-
-    def list_statuses(self) -> list[ClockStatus]:
-        samples = self.start, self.end
-        return [sample.compute_status(self.offset_us) if sample else ClockStatus.UNVERIFIED for sample in samples]
 
 
-@dataclass(eq=False, slots=True)
-class ClockEpoch:
-    """A time in which one process's clock ran without a step."""
+class ClockStamp(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The gateway's clock when a batch was reported. The spool stores it."""
 
-    start_us: int
-    """The lowest time that the clock can have shown in it."""
-    period: ClockPeriod
-    earlier_periods: deque[ClockPeriod] = field(default_factory=lambda: deque(maxlen=MAX_PERIOD_COUNT))
-
-    def start_period(self, sample: ClockSample) -> None:
-        """Successive periods with one status are merged, so that a stable clock needs one entry."""
-        period, periods = self.period, self.earlier_periods
-        if periods and not period.earlier_offsets and not periods[-1].earlier_offsets:
-            merged = replace(period, start=periods[-1].start, start_time_us=periods[-1].start_time_us)
-            if len({*periods[-1].list_statuses(), *period.list_statuses(), *merged.list_statuses()}) == 1:
-                periods.pop()
-                period = merged
-        periods.append(period)
-        self.period = ClockPeriod(period.offset_us, sample, start_time_us=sample.monotonic_us + period.offset_us)
-
-    def find_period(self, time_us: int) -> ClockPeriod:
-        for period in self.earlier_periods:
-            if period.end is not None and time_us - period.offset_us <= period.end.monotonic_us:
-                return period
-        return self.period
+    boot_id: int
+    monotonic_us: int
+    newest_time_us: int
+    spans: tuple[ClockSpan, ...]
+    """Other event times are of another clock, and wrong only if they were in the future."""
+    is_invalidation: bool = False
+    """The client added the readings for reports that looked mistimed, as correct ones do to a slow clock."""
+    fixed_status: ClockStatus | None = None
+    """The verdict in a record of release 0.4.0."""
 
 
-@dataclass(eq=False, slots=True)
-class ClockStamp:
-    """The state of the gateway's clock when a batch was created."""
-
-    offset_us: int | None
-    """The clock, or with TimeSource.OTHER the base time, minus the monotonic clock. None after a reboot."""
-    source: TimeSource = TimeSource.GATEWAY
-    final_status: ClockStatus = ClockStatus.UNVERIFIED
-    """While a copy of the batch may be stored, no later sample changes its verdict."""
-    monotonic_us: int = 0
-    period: ClockPeriod | None = None
-    epoch: ClockEpoch | None = None
-    """None for an earlier process."""
-    reported_until_us: int = 0
-    """The end of the batch's claim, or 0."""
-    late_until_us: int = 0
-    """Readings up to this event time were over 1 s old when reported, so each is judged by its own time."""
-    spooled_status: ClockStatus = ClockStatus.UNVERIFIED
-    """Without `epoch`, it applies to the late readings from before `period`, in addition to their spooled flags."""
-    acknowledged_until_us: float = math.inf
-    """The end of `period.acknowledged_us` when the batch was reported. A later reading cannot be a resend of one."""
-
-    def list_samples(self) -> tuple[ClockSample | None, ClockSample | None]:
-        start, end = (self.period.start, self.period.end) if self.period else (None, None)
-        return start, end if end and end.monotonic_us >= self.monotonic_us else None
-
-    def compute_status(self, max_extrapolation_us: float = MAX_EXTRAPOLATION_US) -> ClockStatus:
-        if self.final_status in WRONG_STATUSES or self.offset_us is None or self.period is None:
-            return self.final_status
-        if self.source == TimeSource.OTHER:
-            is_future = (lead_us := self.compute_min_lead_us()) is not None and lead_us > MAX_CLOCK_LEAD_US
-            return ClockStatus.FAST if is_future else ClockStatus.UNVERIFIED
-        if self._may_be_stored_as_good(self.period, self.offset_us):
-            return ClockStatus.CORRECT
-        start, end = self.list_samples()
-        if start is not None and end is not None:
-            return _compute_status_between(start, end, self.monotonic_us, self.offset_us)
-        if start is not None and (self.epoch is None or self.monotonic_us - start.monotonic_us <= max_extrapolation_us):
-            return start.compute_status(self.offset_us)
-        return ClockStatus.UNVERIFIED if end is None else end.compute_status(self.offset_us)
-
-    def _may_be_stored_as_good(self, period: ClockPeriod, offset_us: int) -> bool:
-        may_be_sent = self.final_status == ClockStatus.CORRECT
-        if period.stored_until_us is None or not self.reported_until_us:
-            start, end = period.start, period.inherited_end
-            if start is not None and end is not None and self.monotonic_us <= end.monotonic_us:
-                may_be_sent |= _compute_status_between(start, end, self.monotonic_us, offset_us) == ClockStatus.CORRECT
-            return may_be_sent
-        if self.epoch is None and period.start is not None:  # The spool does not record a later transmission.
-            may_be_sent |= period.start.compute_status(offset_us) == ClockStatus.CORRECT
-        return may_be_sent and self.reported_until_us <= period.stored_until_us
-
-    def compute_late_until_us(self) -> int:
-        """Return the newest event time that is late at the time of this stamp."""
-        assert self.offset_us is not None
-        return self.monotonic_us + self.offset_us - MAX_CLOCK_LEAD_US - 1
-
-    def backdate_stamp(self, time_us: int) -> "ClockStamp":
-        """Return the last occurrence of `time_us` at which the clock is proven wrong, or else the last one."""
-        occurrences = self.list_occurrences(time_us)[0]
-        return max(reversed(occurrences), key=lambda stamp: stamp.compute_status(math.inf) in WRONG_STATUSES)
-
-    def list_occurrences(self, time_us: int) -> tuple[list["ClockStamp"], int]:
-        """Return a stamp for each earlier moment of one period at which the clock can have shown `time_us`.
-
-        The second value increases with `time_us` whenever the offsets of these stamps change within the period.
-        """
-        period, offset_us = self.period, self.offset_us
-        assert period is not None
-        assert offset_us is not None
-        if self.epoch is not None and time_us <= period.start_time_us:
-            period = self.epoch.find_period(time_us)
-            offset_us = period.offset_us
-        steps = [step for step in period.earlier_offsets if step[0] <= self.monotonic_us]
-        stamps: list[ClockStamp] = []
-        start_us, boundary_count = -math.inf, 0
-        for next_start_us, end_us, earlier_offset_us in (*steps, (math.inf, math.inf, offset_us)):
-            monotonic_us = time_us - earlier_offset_us
-            boundary_count += (monotonic_us >= start_us) + (monotonic_us >= end_us)
-            if monotonic_us < end_us and (monotonic_us >= start_us or not stamps):
-                stamps.append(
-                    ClockStamp(earlier_offset_us, self.source, ClockStatus.UNVERIFIED, monotonic_us, period, self.epoch)
-                )
-            start_us = next_start_us
-        return stamps, boundary_count
-
-    def inherit_verdict(self, batch_stamp: "ClockStamp") -> None:
-        """Adopt the final verdict of this late reading's batch, unless the reading was flagged when that was sent."""
-        start = self.list_samples()[0]
-        assert self.offset_us is not None
-        was_flagged = start is not None and start.compute_status(self.offset_us) in WRONG_STATUSES
-        if batch_stamp.final_status != ClockStatus.CORRECT or not was_flagged:
-            self.final_status, self.reported_until_us = batch_stamp.final_status, batch_stamp.reported_until_us
-
-    def record_acknowledgement(self, base_time_us: int) -> None:
-        if self.period is not None and self.offset_us is not None and self.compute_status() == ClockStatus.CORRECT:
-            time_us = max(self.monotonic_us + self.offset_us, self.reported_until_us)
-            from_us = max(base_time_us, self.late_until_us)
-            first_us, last_us = self.period.acknowledged_us or (from_us, time_us)
-            self.period.acknowledged_us = min(first_us, from_us), max(last_us, time_us)
-
-    def compute_min_lead_us(self) -> int | None:
-        """Return the lead over the cluster clock that every adjacent sample proves, or None without one."""
-        start, end = self.list_samples()
-        offsets_us = [sample.max_offset_us for sample in (start, end) if sample is not None]
-        if start is not None and end is not None:
-            max_offset_us = start.max_offset_us + round(MAX_DRIFT_RATE * (end.monotonic_us - start.monotonic_us))
-            if end.min_offset_us <= max_offset_us:  # A long round trip is no evidence of a pause.
-                offsets_us[1] = min(end.max_offset_us, max_offset_us)
-        return self.offset_us - max(offsets_us) if offsets_us and self.offset_us is not None else None
-
-    def reset_status(self) -> None:
-        """A node has refused the batch, possibly for a lag that the last sample did not show yet."""
-        if self.epoch is not None:
-            self.final_status = ClockStatus.UNVERIFIED
-
-    def finalize_status(self) -> "ClockStamp":
-        """Return a copy with the verdict that applies if no further sample follows, as after a reboot."""
-        status, period = self.compute_status(math.inf), self.period
-        if period is not None and not any(self.list_samples()) and self.source != TimeSource.OTHER:
-            status = replace(self, period=replace(period, start=period.earlier_sample)).compute_status(math.inf)
-        return ClockStamp(self.offset_us, self.source, status)
+class Verdict(NamedTuple):
+    is_undecided: bool
+    provisional_offset_us: int | None
+    """The lowest offset of the times that need a prompt arrival as their proof, or None without any."""
+    flagged_ranges: list[tuple[int, int, ClockStatus]]
+    """Inclusive ranges of event time."""
 
 
-def _compute_status_between(start: ClockSample, end: ClockSample, monotonic_us: int, offset_us: int) -> ClockStatus:
-    first, last = start.compute_status(offset_us), end.compute_status(offset_us)
-    if first == last or last == ClockStatus.UNVERIFIED:
-        return first
-    duration_us = max(end.monotonic_us - start.monotonic_us, 1)
-    min_change_us = max(end.min_offset_us - start.max_offset_us, start.min_offset_us - end.max_offset_us)
-    # A monotonic clock loses time at once when its machine is paused, but gains time only gradually.
-    if min_change_us <= MAX_DRIFT_RATE * duration_us or (first, last) == (ClockStatus.CORRECT, ClockStatus.FAST):
-        fraction = min(max((monotonic_us - start.monotonic_us) / duration_us, 0.0), 1.0)
-        cluster_offset_us = start.offset_us + round(fraction * (end.offset_us - start.offset_us))
-        return ClockSample(monotonic_us, cluster_offset_us, cluster_offset_us).compute_status(offset_us)
-    return first if first in WRONG_STATUSES else last  # The change has no date, so the error may apply to any batch.
+_get_requested_us, _get_received_us = operator.itemgetter(0), operator.itemgetter(1)
+_GOOD, _PROVISIONAL, _UNDECIDED, _UNSYNCHRONIZED, _FAST = ClockStatus
+
+
+def add_sample(boot: Boot, sample: ClockSample) -> tuple[ClockSample, ...]:
+    """Return the boot's samples with `sample`, narrowed by its predecessor, and without those that it supersedes."""
+    samples = list(boot.samples)
+    if samples and sample.requested_us < samples[-1].requested_us:  # A faster connection has answered meanwhile.
+        return boot.samples
+    if samples:
+        last = samples[-1]
+        drift_us = round(MAX_DRIFT_RATE * (sample.received_us - last.requested_us))
+        if abs(_compute_change_us(last, sample)) <= drift_us:
+            sample = sample._replace(min_offset_us=max(sample.min_offset_us, last.min_offset_us - drift_us))
+            if not boot.may_be_paused:
+                sample = sample._replace(max_offset_us=min(sample.max_offset_us, last.max_offset_us + drift_us))
+    while samples and _is_superseded(samples, sample):
+        samples.pop()
+    return (*samples[1 - MAX_SAMPLE_COUNT :], sample)
+
+
+def _is_superseded(samples: list[ClockSample], sample: ClockSample) -> bool:
+    """The last of `samples` is if it shows no change, and `sample` says all that it does."""
+    last = samples[-1]
+    is_refined = not last.is_precise and abs(_compute_change_us(last, sample)) <= MERGE_TOLERANCE_US
+    if len(samples) == 1:  # The first sample bounds all times before the second from below, so it must be a good one.
+        return is_refined and sample.width_us < last.width_us
+    excess_us = max(last.min_offset_us - sample.min_offset_us, sample.max_offset_us - last.max_offset_us)
+    is_covered = excess_us <= MERGE_TOLERANCE_US or (is_refined and sample.is_precise)
+    return is_covered and abs(_compute_change_us(samples[-2], last)) <= MERGE_TOLERANCE_US
+
+
+def _compute_change_us(start: ClockSample, end: ClockSample) -> int:
+    """Return the smallest change of the cluster clock's offset that explains both samples."""
+    return max(end.min_offset_us - start.max_offset_us, 0) + min(end.max_offset_us - start.min_offset_us, 0)
+
+
+def _compute_bounds(boot: Boot, monotonic_us: int) -> tuple[int, int, int]:
+    """Return bounds on the cluster clock's offset at `monotonic_us`, and the index of the next sample."""
+    samples = boot.samples
+    if monotonic_us > (last := samples[-1]).received_us:
+        return last.min_offset_us, last.max_offset_us, len(samples)
+    start = samples[max(bisect.bisect_right(samples, monotonic_us, key=_get_received_us) - 1, 0)]
+    if (index := bisect.bisect_left(samples, monotonic_us, key=_get_requested_us)) == len(samples):
+        return start.min_offset_us, start.max_offset_us, index
+    end = samples[index]
+    change_us, duration_us = _compute_change_us(start, end), max(end.received_us - start.requested_us, 1)
+    if abs(change_us) > MAX_DRIFT_RATE * duration_us:  # The change has no date.
+        return min(start.min_offset_us, end.min_offset_us), max(start.max_offset_us, end.max_offset_us), index
+    past_us = change_us * (monotonic_us - start.requested_us) // duration_us
+    min_us, max_us = start.min_offset_us + past_us, end.max_offset_us + past_us - change_us
+    if boot.may_be_paused:
+        return min_us, max_us, index
+    return max(min_us, end.min_offset_us + past_us - change_us), min(max_us, start.max_offset_us + past_us), index
+
+
+def compare_offset(offset_us: int, min_offset_us: int, max_offset_us: int) -> ClockStatus:
+    """Return what bounds on the cluster clock's offset prove about a clock with `offset_us`."""
+    if max_offset_us - MAX_CLOCK_LEAD_US <= offset_us <= min_offset_us + MAX_CLOCK_LEAD_US:
+        return _GOOD
+    if offset_us > max_offset_us + MAX_CLOCK_LEAD_US:
+        return _FAST
+    return _UNSYNCHRONIZED if offset_us < min_offset_us - MAX_CLOCK_LEAD_US else _UNDECIDED
+
+
+def _awaits_sample(boot: Boot, index: int) -> bool:
+    """Return whether another sample can narrow the bounds of a time whose next sample has `index`."""
+    return boot.extrapolation_end_us is not None and not any(sample.is_precise for sample in boot.samples[index:])
+
+
+def judge_time(boot: Boot, monotonic_us: int, offset_us: int) -> ClockStatus:
+    """Return the status of the time that a clock with `offset_us` showed at `monotonic_us`."""
+    if not boot.samples:
+        return _UNDECIDED if _awaits_sample(boot, 0) else _UNSYNCHRONIZED
+    min_us, max_us, index = _compute_bounds(boot, monotonic_us)
+    status, end_us = compare_offset(offset_us, min_us, max_us), boot.extrapolation_end_us
+    if index == len(boot.samples):
+        if end_us is not None and monotonic_us > end_us:
+            return _UNDECIDED
+        if status is _GOOD and boot.may_be_paused:
+            return _UNSYNCHRONIZED if end_us is None else _PROVISIONAL
+    if status is _UNDECIDED:
+        is_refuted = index < len(boot.samples) and compare_offset(offset_us, *boot.samples[index][2:]) > _UNDECIDED
+        return _UNDECIDED if _awaits_sample(boot, index) and not is_refuted else _UNSYNCHRONIZED
+    return status
+
+
+def judge_stamp(boot: Boot, stamp: ClockStamp) -> Verdict:
+    """Judge a batch. The work depends on the spans and samples that it overlaps, and not on its readings."""
+    if stamp.fixed_status is not None:
+        return Verdict(False, None, [(0, MAX_EVENT_TIME_US, stamp.fixed_status)] if stamp.fixed_status else [])
+    is_undecided, provisional_offset_us, flagged_ranges = False, None, []
+    for span in stamp.spans:
+        from_us, offset_us = span.from_us, span.offset_us
+        for until_us in _list_range_ends(boot, span, stamp.monotonic_us):
+            status = judge_time(boot, min(until_us - offset_us, stamp.monotonic_us), offset_us)
+            if status is _PROVISIONAL:
+                provisional_offset_us = min(offset_us, provisional_offset_us or offset_us)
+            elif status is _UNDECIDED:
+                is_undecided = True
+            elif status is not _GOOD:
+                flagged_ranges.append((from_us, until_us, status))
+            from_us = until_us + 1
+    # Whichever clock gave a time, it is wrong if it was in the future when it was reported.
+    if boot.samples:
+        min_us, max_us, index = _compute_bounds(boot, stamp.monotonic_us)
+        if stamp.newest_time_us > stamp.monotonic_us + min_us + MAX_CLOCK_LEAD_US:
+            is_undecided |= not flagged_ranges and _awaits_sample(boot, index)
+            if stamp.newest_time_us > (limit_us := stamp.monotonic_us + max_us + MAX_CLOCK_LEAD_US):
+                flagged_ranges.append((limit_us + 1, MAX_EVENT_TIME_US, _FAST))
+    return Verdict(is_undecided, provisional_offset_us, flagged_ranges)
+
+
+def _list_range_ends(boot: Boot, span: ClockSpan, reported_us: int) -> Iterator[int]:
+    """Divide `span` into ranges of times that have the same earlier and later sample."""
+    from_us, until_us = span.from_us - span.offset_us, min(span.until_us - span.offset_us, reported_us)
+    if (samples := boot.samples) and from_us < samples[-1].received_us:
+        start = bisect.bisect_left(samples, from_us, key=_get_received_us)
+        end = bisect.bisect_right(samples, until_us, key=_get_requested_us)
+        ends_us = {end_us for sample in samples[start:end] for end_us in (sample.requested_us, sample.received_us - 1)}
+        yield from (end_us + span.offset_us for end_us in sorted(ends_us) if from_us <= end_us < until_us)
+    yield span.until_us
+
+
+def apply_verdict(batch: Batch, verdict: Verdict, is_invalidation: bool = False) -> Batch:
+    """Return `batch` with its flags. It loses its claim unless only readings from well before that have any."""
+    if not verdict.flagged_ranges:
+        return batch
+    if is_invalidation and all(status is _UNSYNCHRONIZED for _, _, status in verdict.flagged_ranges):
+        return Batch(b"", batch.base_time_us)  # The claims of such a clock confirm no earlier report.
+    readings = np.frombuffer(batch.body, READING_DTYPE).copy()
+    times_us = batch.base_time_us + (readings["stamp"] >> 8).astype(np.int64)
+    for from_us, until_us, status in verdict.flagged_ranges:
+        readings["stamp"][(times_us >= from_us) & (times_us <= until_us)] |= int(status)
+    if max(until_us for _, until_us, _ in verdict.flagged_ranges) < batch.reported_from_us - MAX_CLOCK_LEAD_US:
+        return Batch(readings.tobytes(), batch.base_time_us, batch.reported_from_us, batch.reported_until_us)
+    return Batch(readings.tobytes(), batch.base_time_us)

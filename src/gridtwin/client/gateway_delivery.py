@@ -13,13 +13,14 @@ import msgspec
 import structlog
 
 from gridtwin.client.gateway_addresses import AddressBook
-from gridtwin.client.gateway_clock import MIN_SAMPLE_INTERVAL_S, GatewayClock, convert_time_us, needs_next_sample
-from gridtwin.client.gateway_clock_verdicts import ClockPeriod, ClockStamp
+from gridtwin.client.gateway_clock import GatewayClock, convert_time_us
+from gridtwin.client.gateway_clock_verdicts import ClockStamp, Verdict
 from gridtwin.client.gateway_congestion import ReplayWindow, read_queue_delay_s
 from gridtwin.client.gateway_link import Link, SslContextSource
 from gridtwin.client.gateway_translation import Translation
-from gridtwin.client.spool import Location, Spool, create_record
+from gridtwin.client.spool import Location, Spool
 from gridtwin.client.spool_metadata import SENSOR_TABLE_KEY, MetadataWriter
+from gridtwin.client.spool_records import SpoolRecord
 from gridtwin.protocol import gateway as wire
 from gridtwin.protocol.batch import HEADER_SIZE, MAX_READING_COUNT, READING_SIZE, Batch
 
@@ -62,6 +63,7 @@ class Callbacks:
     on_rejected: Callable[[Batch, wire.Rejection], None] | None
     on_welcome: Callable[[wire.Welcome], None]
     create_hello: Callable[[wire.Channel], wire.Hello]
+    create_stamp: Callable[[Batch], ClockStamp]
     clock: GatewayClock
 
 
@@ -70,13 +72,10 @@ class _Item(msgspec.Struct, gc=False, eq=False):
     """None while the only copy is in the spool."""
     reading_count: int
     submitted_s: float
+    stamp: ClockStamp
     token: Any = None
-    stamp: ClockStamp | None = None
-    """None for a spool record of release 0.3.0 or earlier."""
     sent_s: float = 0.0
     location: Location | None = None
-    may_be_spooled: bool = False
-    """A write of its record has started."""
     is_done: bool = False
     is_waiting_for_credit: bool = False
     translation: Translation | None = None
@@ -116,21 +115,11 @@ class _Channel:
     def create_hello(self) -> wire.Hello:
         return self.delivery.callbacks.create_hello(self.name)
 
-    def record_cluster_time(self, time_us: int, requested_at_us: int, stored_until_us: int | None) -> bool:
-        clock = self.delivery.callbacks.clock
-        previous_ends = {period: period.end for period in clock.list_open_periods()}
-        is_decided = clock.record_cluster_time(time_us, requested_at_us)
-        if stored_until_us is not None and clock.record_stored_claim(stored_until_us):
-            self.delivery.write_samples()  # After the next claim, no later process can learn `stored_until_us`.
-        # A further undecided sample changes no verdict, and on a slow link one would always be pending.
-        open_periods = set(clock.list_open_periods())
-        self.delivery.save_samples(
-            [period for period, end in previous_ends.items() if end is None or period not in open_periods]
-        )
-        return is_decided
+    def record_cluster_time(self, time_us: int, requested_at_us: int) -> None:
+        self.delivery.record_cluster_time(time_us, requested_at_us)
 
     def read_gateway_time_us(self) -> int:
-        return int(self.delivery.callbacks.clock.read_time_us())
+        return self.delivery.callbacks.clock.read_time_us()
 
     def get_response_wait_s(self, now_s: float) -> float:
         for item in self.in_flight.values():
@@ -156,19 +145,19 @@ class _Channel:
             and len(self.in_flight) < self._window
         )
 
-    def encode_item(self, item: _Item, now_s: float) -> bytes:
+    def encode_item(self, item: _Item, verdict: Verdict, now_s: float) -> bytes:
         """Register `item` as in flight and return its message."""
         assert item.batch is not None
         self._batch_id = batch_id = (self._batch_id + 1) & 0xFFFFFFFF
         batch = item.batch if self.delivery.translation is None else self.delivery.translate_item(item)
-        message = self.delivery.callbacks.clock.encode_batch(batch, batch_id, item.stamp)
+        message = self.delivery.callbacks.clock.encode_batch(batch, batch_id, item.stamp, verdict)
         item.sent_s = now_s
         self.in_flight[batch_id] = item
         self.in_flight_bytes += item.message_size
         return message
 
     def write_message(self, message: bytes) -> None:
-        if self.link.connection is not None:
+        if message and self.link.connection is not None:
             self.link.connection.transport.write(message)
 
     def handle_connection(self, welcome: wire.Welcome) -> None:
@@ -206,8 +195,6 @@ class _Channel:
                 self._window = min(self._window, len(self.in_flight) // 2 + 1)
             self.in_flight_bytes -= item.message_size
         if item is not None and (batch := item.batch) is not None:
-            if item.stamp is not None:
-                item.stamp.record_acknowledgement(batch.base_time_us)
             self.delivery.finish_item(item)
             if self.delivery.callbacks.on_acknowledged is not None:
                 stored = batch if item.translation is None else item.translation.split_batch(batch)[0]
@@ -230,8 +217,6 @@ class _Channel:
         if (batch := item.batch) is None:  # Another node has acknowledged it.
             return
         if isinstance(message, wire.Refusal):
-            if item.stamp is not None:
-                item.stamp.reset_status()
             self._schedule_retry(item, message)
             if callbacks.on_refused is not None:
                 callbacks.on_refused(batch, message)
@@ -248,6 +233,11 @@ class _Channel:
             self.delivery.replay.enqueue_item(item)
             return
         self.enqueue_item(item)
+        if refusal.clock == "unproven":  # The batches wait for a sample, which is all the delay that the node needs.
+            self.delivery.callbacks.clock.record_lag()
+            return
+        if refusal.clock == "disputed":
+            self.delivery.record_dispute()
         self._window = 1
         retry_time_s = time.monotonic() + refusal.retry_after_ms / 1000 * random.uniform(1.0, 1.25)
         if refusal.cause == "unavailable":
@@ -260,6 +250,32 @@ class _LiveChannel(_Channel):
     name: wire.Channel = "live"
     timeout_s = LIVE_TIMEOUT_S
     _is_queue_sorted = True
+
+    def __init__(self, delivery: "Delivery", addresses: AddressBook, get_ssl_context: SslContextSource) -> None:
+        super().__init__(delivery, addresses, get_ssl_context)
+        self.undecided_items: list[_Item] = []
+        """They wait for the next sample of the cluster clock."""
+
+    def get_silence_s(self, now_s: float) -> float:
+        if self.in_flight or not self.undecided_items or (connection := self.link.connection) is None:
+            return super().get_silence_s(now_s)
+        return min(connection.get_clock_wait_s(), now_s - self._get_retry_time_s()) - 2 * self.lag_s
+
+    def get_response_wait_s(self, now_s: float) -> float:
+        return super().get_response_wait_s(now_s) if self.in_flight else self.get_silence_s(now_s)
+
+    def encode_if_decided(self, item: _Item, now_s: float) -> bytes:
+        """Return the message for `item`, or nothing if it must wait."""
+        verdict = self.delivery.callbacks.clock.judge_stamp(item.stamp)
+        if verdict.is_undecided:
+            self.undecided_items.append(item)
+            return b""
+        return self.encode_item(item, verdict, now_s)
+
+    def requeue_undecided(self) -> None:
+        items, self.undecided_items = self.undecided_items, []
+        for item in items:
+            self.enqueue_item(item)
 
     def handle_connection(self, welcome: wire.Welcome) -> None:
         self.delivery.callbacks.on_welcome(welcome)
@@ -285,11 +301,10 @@ class _LiveChannel(_Channel):
             if not (item := queue.popleft()).is_done:
                 self.delivery.replay.enqueue_item(item)
         messages = []
-        while queue and self.can_send(now_s) and not self.delivery.has_unsaved_verdict(queue[-1]):
+        while queue and self.can_send(now_s):
             if not (item := queue.pop()).is_done:
-                messages.append(self.encode_item(item, now_s))
-        if messages:
-            self.write_message(b"".join(messages))
+                messages.append(self.encode_if_decided(item, now_s))
+        self.write_message(b"".join(messages))
 
     def enqueue_item(self, item: _Item) -> None:
         self.queue.append(item)
@@ -323,7 +338,8 @@ class _ReplayChannel(_Channel):
     def can_send(self, now_s: float) -> bool:
         while self.queue and self.queue[0].is_done:
             self.queue.popleft()
-        return super().can_send(now_s) and not (self.queue and self.delivery.has_unsaved_verdict(self.queue[0]))
+        judge_stamp = self.delivery.callbacks.clock.judge_stamp
+        return super().can_send(now_s) and not (self.queue and judge_stamp(self.queue[0].stamp).is_undecided)
 
     def discount_item(self, item: _Item) -> None:
         """`item` no longer waits for credit."""
@@ -390,13 +406,15 @@ class _ReplayChannel(_Channel):
             if (item := self._take_item(min(self._credit, int(free_bytes) // READING_SIZE), now_s)) is None:
                 self._credit = 0
                 break
-            messages.append(self.encode_item(item, now_s))
+            if (verdict := self.delivery.callbacks.clock.judge_stamp(item.stamp)).is_undecided:
+                self.enqueue_item(item)
+                break
+            messages.append(self.encode_item(item, verdict, now_s))
             self._credit -= item.reading_count or 1
         if not self.remaining_reading_count:
             messages.append(wire.encode_control(wire.Backlog(0)))
             self._credit = 0
-        if messages:
-            self.write_message(b"".join(messages))
+        self.write_message(b"".join(messages))
 
     def _take_item(self, credit: int, now_s: float) -> _Item | None:
         while self.queue:
@@ -416,7 +434,7 @@ class _ReplayChannel(_Channel):
             return None
         for name in ("base_time_us", "reported_from_us", "reported_until_us"):
             setattr(batch, name, convert_time_us(name, getattr(batch, name)))
-        return self.delivery.create_item(batch, now_s, self.delivery.callbacks.clock.find_stamp(batch))
+        return self.delivery.create_item(batch, now_s, self.delivery.callbacks.create_stamp(batch))
 
 
 class Delivery:
@@ -437,48 +455,43 @@ class Delivery:
         self._unspooled: deque[_Item] = deque()
         self._spool_task: asyncio.Task[None] | None = None
         self._next_spool_s = 0.0
-        self._undecided_items: list[tuple[_Item, _Channel]] = []
-        """They wait for the next sample of the cluster clock, because a flag cannot be withdrawn."""
         if spool is not None:
-            callbacks.clock.adopt_stamps(spool.recovered_stamps, spool.periods.last_sample)
+            callbacks.clock.adopt_boots(spool.boots)
         for location, stamp in zip(spool.recovered, spool.recovered_stamps, strict=True) if spool else ():
             self.unacknowledged_count += 1
             self.unacknowledged_reading_count += location.reading_count
-            item = _Item(None, location.reading_count, 0.0, stamp=stamp, location=location, may_be_spooled=True)
-            self.replay.enqueue_item(item)
+            stamp = stamp or callbacks.clock.create_backlog_stamp()
+            self.replay.enqueue_item(_Item(None, location.reading_count, 0.0, stamp, location=location))
 
-    def submit_live(self, batch: Batch, stamp: ClockStamp | None = None) -> None:
+    def submit_live(self, batch: Batch, stamp: ClockStamp) -> None:
         now_s = time.monotonic()
         item, live = self.create_item(batch, now_s, stamp), self.live
-        if needs_next_sample(batch, stamp):
-            self._enqueue_when_decided(item, live)
-        elif live.can_send(now_s):  # Ahead of any queued batch.
-            live.write_message(live.encode_item(item, now_s))
+        if live.can_send(now_s):  # Ahead of any queued batch.
+            live.write_message(live.encode_if_decided(item, now_s))
         else:
             live.queue.append(item)
 
-    def submit_replay(self, batch: Batch, stamp: ClockStamp | None) -> None:
-        self._enqueue_when_decided(self.create_item(batch, time.monotonic(), stamp), self.replay)
+    def submit_replay(self, batch: Batch, stamp: ClockStamp) -> None:
+        self.replay.enqueue_item(self.create_item(batch, time.monotonic(), stamp))
 
-    def _enqueue_when_decided(self, item: _Item, channel: _Channel) -> None:
-        if item.batch is not None and needs_next_sample(item.batch, item.stamp):
-            self._undecided_items.append((item, channel))
-            self.callbacks.clock.next_sample_s = 0.0
-        else:
-            channel.enqueue_item(item)
+    def record_cluster_time(self, time_us: int, requested_at_us: int) -> None:
+        self.callbacks.clock.record_cluster_time(time_us, requested_at_us)
+        self.live.requeue_undecided()
+        self.live.send_queued(time.monotonic())
+        self._save_samples()
 
-    def save_samples(self, changed_periods: list[ClockPeriod]) -> None:
+    def record_dispute(self) -> None:
+        self.callbacks.clock.record_dispute()
+        self._save_samples()
+
+    def _save_samples(self) -> None:
+        """No batch waits for this write: after a crash, a lost sample can only flag a batch that is not stored."""
         if self._spool is not None:
-            self.metadata_writer.schedule_write(self.write_samples, changed_periods)
+            self.metadata_writer.schedule_write(self._write_samples)
 
-    def write_samples(self) -> None:
-        """It blocks until they are synced."""
-        if self._spool is not None:
-            self._spool.save_samples(self.callbacks.clock.last_sample)
-
-    def has_unsaved_verdict(self, item: _Item) -> bool:
-        """Return whether `item` must wait, because after a crash the next process could judge it differently."""
-        return item.may_be_spooled and item.stamp is not None and self.metadata_writer.is_pending(item.stamp.period)
+    def _write_samples(self, is_required: bool = False) -> None:
+        assert self._spool is not None
+        self._spool.save_boots(self.callbacks.clock.boots, is_required)
 
     def set_translation(self, translation: Translation | None) -> bool:
         """Return whether readings were held back. They are replayed, as far as the cluster knows their sensors now."""
@@ -508,17 +521,14 @@ class Delivery:
         """`lag_s` is how late this process ran the tick; responses may have waited in its sockets meanwhile."""
         live, replay = self.live, self.replay
         live.lag_s = lag_s
-        if self._undecided_items:
-            undecided, self._undecided_items = self._undecided_items, []
-            for item, channel in undecided:
-                self._enqueue_when_decided(item, channel)
+        if live.undecided_items and now_s - live.undecided_items[0].submitted_s > MAX_LIVE_AGE_S:
+            live.requeue_undecided()
         if live.queue:
             live.send_queued(now_s)
         if live.link.is_open:
-            if live.in_flight or not live.link.is_settled:
+            if live.in_flight or live.undecided_items or not live.link.is_settled:
                 live.link.handle_tick(now_s)
-            if now_s >= (clock := self.callbacks.clock).next_sample_s and live.link.connection is not None:
-                clock.next_sample_s = now_s + MIN_SAMPLE_INTERVAL_S
+            if live.link.connection is not None and self.callbacks.clock.take_sample_turn():
                 live.link.connection.request_cluster_time()
             if replay.source is not None or replay.queue or replay.link.is_open:
                 replay.handle_tick(now_s)
@@ -532,7 +542,7 @@ class Delivery:
         self.replay.link.close()
 
     def renew_links(self) -> None:
-        """Replace every connection, standbys included, because only a new one can verify a clock."""
+        """Replace every connection, standbys included, because a node trusts the times before that of the Hello."""
         if self.live.link.is_open:
             self.close_links()
             self.live.link.open()
@@ -546,10 +556,8 @@ class Delivery:
         if items := self._take_unspooled(float("inf")):
             await self._spool_items(items)
 
-    def create_item(self, batch: Batch, now_s: float, stamp: ClockStamp | None) -> _Item:
-        item = _Item(batch, batch.reading_count, now_s, batch.token, stamp)
-        if stamp is not None and not stamp.reported_until_us:
-            stamp.reported_until_us = batch.reported_until_us
+    def create_item(self, batch: Batch, now_s: float, stamp: ClockStamp) -> _Item:
+        item = _Item(batch, batch.reading_count, now_s, stamp, batch.token)
         self.buffered_bytes += HEADER_SIZE + len(batch.body)
         self.unacknowledged_count += 1
         self.unacknowledged_reading_count += item.reading_count
@@ -613,10 +621,9 @@ class Delivery:
         items = [item for item in items if item.batch is not None]
         if not items:
             return
-        for item in items:
-            item.may_be_spooled = True
         try:
-            records = [create_record(item.batch, item.stamp) for item in items if item.batch]
+            records = [SpoolRecord(item.batch, item.stamp) for item in items if item.batch]
+            await asyncio.to_thread(self._write_samples, True)
             locations = await asyncio.to_thread(self._spool.write_batches, records)
         except BaseException:
             self._unspooled.extendleft(reversed(items))

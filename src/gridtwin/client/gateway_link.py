@@ -20,8 +20,6 @@ from gridtwin.protocol.gateway_tls import TlsLayer, has_handshake_backlog
 from gridtwin.runtime.config import REPLICA_COUNT, Address
 
 HANDSHAKE_TIMEOUT_S = 30.0
-MAX_HANDSHAKE_SAMPLE_COUNT = 3
-"""A handshake takes up to this many samples of the cluster clock, until one decides the verdict on the backlog."""
 ATTEMPT_STAGGER_S = 2.5
 """A handshake that takes longer is joined by one with the next replica. In a reconnection storm all are slow."""
 BALANCED_STAGGER_S = 0.25
@@ -47,8 +45,8 @@ logger = structlog.get_logger()
 class LinkOwner(Protocol):
     def create_hello(self) -> wire.Hello: ...
 
-    def record_cluster_time(self, time_us: int, requested_at_us: int, stored_until_us: int | None) -> bool:
-        """`time_us` answers a request from the monotonic time `requested_at_us`. Returns whether it was conclusive."""
+    def record_cluster_time(self, time_us: int, requested_at_us: int) -> None:
+        """`time_us` answers a request from the monotonic time `requested_at_us`."""
 
     def read_gateway_time_us(self) -> int: ...
 
@@ -82,7 +80,6 @@ class _Connection(asyncio.Protocol):
         self._welcome: wire.Welcome | None = None
         self._requested_at_us: int | None = None
         """The monotonic time of the Hello or ClockRequest that awaits its answer."""
-        self._sample_count = 0
         self._splitter = wire.MessageSplitter(wire.MAX_RESPONSE_SIZE)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -91,9 +88,13 @@ class _Connection(asyncio.Protocol):
         self.transport.write(wire.encode_control(self._link.owner.create_hello()))
 
     def request_cluster_time(self) -> None:
-        if self._requested_at_us is None and self._welcome is not None and self._welcome.accepts_clock_requests:
+        if self._requested_at_us is None:
             self._requested_at_us = get_monotonic_time_us()
             self.transport.write(wire.encode_control(wire.ClockRequest(self._link.owner.read_gateway_time_us())))
+
+    def get_clock_wait_s(self) -> float:
+        """Return for how long a request for the cluster clock has been outstanding, or 0."""
+        return 0.0 if self._requested_at_us is None else (get_monotonic_time_us() - self._requested_at_us) / 1e6
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._fail(UnavailableError(f"the connection closed ({exc or 'by the log node'})", 0.0))
@@ -126,8 +127,6 @@ class _Connection(asyncio.Protocol):
             self._handle_cluster_time(wire.decode_control(message, wire.ClockResponse).time_us)
         elif message_type == MessageType.ACKNOWLEDGEMENT and len(message) == wire.ACKNOWLEDGEMENT.size:
             owner.handle_acknowledgement(wire.ACKNOWLEDGEMENT.unpack(message)[3])
-        elif message_type == MessageType.CLOCK_WARNING:
-            self.request_cluster_time()
         elif message_type == MessageType.REFUSAL:
             owner.handle_control(wire.decode_control(message, wire.Refusal))
         elif message_type == MessageType.REJECTION:
@@ -142,18 +141,11 @@ class _Connection(asyncio.Protocol):
         requested_at_us, self._requested_at_us = self._requested_at_us, None
         if requested_at_us is None or self._welcome is None:
             return
-        owner, stored_until_us = self._link.owner, None if self.greeting.done() else self._welcome.stored_until_us
-        is_decided = time_us is not None and owner.record_cluster_time(time_us, requested_at_us, stored_until_us)
-        if self.greeting.done():
-            return
-        self._sample_count += 1
-        if is_decided or not self._welcome.accepts_clock_requests:
-            self.greeting.set_result(self._welcome)
-        elif self._sample_count < MAX_HANDSHAKE_SAMPLE_COUNT:
-            self.request_cluster_time()
-        elif time_us is None:
+        if time_us is None:
             self._fail(UnavailableError("the log node's clock differs from the gateway's, and it cannot verify it"))
-        else:
+            return
+        self._link.owner.record_cluster_time(time_us, requested_at_us)
+        if not self.greeting.done():
             self.greeting.set_result(self._welcome)
 
     def _fail(self, error: GridtwinError) -> None:

@@ -8,8 +8,6 @@ from typing import NamedTuple
 import numpy as np
 
 from gridtwin.arrays import BoolArray
-from gridtwin.client.gateway_clock import MAX_JITTER_US
-from gridtwin.client.gateway_clock_verdicts import TimeSource
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position, Quality
 from gridtwin.protocol.batch import (
@@ -63,7 +61,13 @@ class _Repetition:
 
 
 Repetitions = dict[int, list[_Repetition]]
-SourcedBatch = tuple[Batch, TimeSource]
+
+
+class Flush(NamedTuple):
+    invalidations: list[Batch]
+    claimed: list[Batch]
+    """With `invalidations`, they complete the flush's interval."""
+    unclaimed: list[Batch]
 
 
 class ReadingBuffer:
@@ -73,8 +77,6 @@ class ReadingBuffer:
         """Their event times do not say when they happened."""
         self._invalidations: list[_Reading] = []
         """One for each mistimed reading, at the present time."""
-        self._timed_reports: list[_Reading] = []
-        """The readings to which the application gave an event time, in the order of reporting."""
         self._positions: dict[int, _Position] = {}
         self.repetitions: Repetitions = {}
         """By wire index. They outlast the position, since a loss or a gap may be reported before the change."""
@@ -116,8 +118,6 @@ class ReadingBuffer:
             raise
         time_us = self._create_stamp(wire_index, now_us) if event_time_us is None else int(event_time_us)
         reading = _Reading(wire_index, time_us, number, quality := int(quality))
-        if event_time_us is not None:
-            self._timed_reports.append(reading)
         is_mistimed = time_us > now_us + MAX_CLOCK_LEAD_US or bool(quality & _FUTURE)
         if quality & _UNSYNCHRONIZED:
             is_mistimed |= time_us < max(now_us - MAX_CLOCK_LEAD_US, self._newest_times_us.get(wire_index, 0))
@@ -177,38 +177,24 @@ class ReadingBuffer:
                 self._repeat_position(position, time_us)
             self._due_indices.remove(index)
 
-    def take_batches(
-        self, now_us: int, reported_until_us: int, epoch_start_us: int
-    ) -> tuple[list[SourcedBatch], list[SourcedBatch]]:
-        """Empty the buffer, and return the batches that can claim (reported_until_us, now_us], and all others.
-
-        No batch has both recent and old readings. The claiming ones end with those of TimeSource.GATEWAY.
-        """
+    def take_batches(self, now_us: int, reported_until_us: int, epoch_start_us: int) -> Flush:
+        """Empty the buffer for a flush that claims (reported_until_us, now_us]. No batch is both recent and old."""
         if not len(self):
-            return [], []
+            return Flush([], [], [])
         readings = [*self._invalidations, *self._readings, *self._mistimed_readings]
         columns = [np.array(column) for column in zip(*readings, strict=True)]
         times_us, recent_us, max_us = columns[1], now_us - MAX_READING_AGE_US, now_us + MAX_CLOCK_LEAD_US
+        is_invalidation = np.arange(len(readings)) < len(self._invalidations)
         is_claimed = times_us >= max(min(recent_us, reported_until_us), epoch_start_us - MAX_CLOCK_LEAD_US)
         is_claimed[len(readings) - len(self._mistimed_readings) :] = False
-        is_other = (times_us < epoch_start_us) | (times_us > max_us)
-        if times_us.min() < epoch_start_us and times_us.max() > now_us + MAX_JITTER_US:
-            history = _find_history(self._timed_reports, epoch_start_us, now_us + MAX_JITTER_US)
-            is_other |= np.array([reading in history for reading in readings])
-        sources = np.where(is_other, TimeSource.OTHER.value, TimeSource.GATEWAY.value)
-        sources[: len(self._invalidations)] = TimeSource.INVALIDATION.value
-        self._readings, self._mistimed_readings, self._invalidations, self._timed_reports = [], [], [], []
+        self._readings, self._mistimed_readings, self._invalidations = [], [], []
 
-        def create_sourced_batches(is_selected: BoolArray) -> list[SourcedBatch]:
-            return [
-                (batch, TimeSource(source))
-                for source in np.unique(sources[is_selected])[::-1].tolist()
-                for batch in create_batches(*(column[is_selected & (sources == source)] for column in columns))
-            ]
+        def select_batches(is_selected: BoolArray) -> list[Batch]:
+            return create_batches(*(column[is_selected] for column in columns)) if is_selected.any() else []
 
-        groups = np.digitize(times_us, [recent_us, max_us + 1])
-        masks = [~is_claimed & (groups == group) for group in np.unique(groups[~is_claimed])]
-        return create_sourced_batches(is_claimed), [batch for mask in masks for batch in create_sourced_batches(mask)]
+        groups = np.where(is_claimed | is_invalidation, -1, np.digitize(times_us, [recent_us, max_us + 1]))
+        unclaimed = [batch for group in range(3) for batch in select_batches(groups == group)]
+        return Flush(select_batches(is_invalidation), select_batches(is_claimed & ~is_invalidation), unclaimed)
 
     def _create_stamp(self, wire_index: int, now_us: int) -> int:
         """Return the present time, or the next after the sensor's newest reading if that is slightly ahead."""
@@ -278,26 +264,6 @@ class ReadingBuffer:
         if not isinstance(value, numbers.Real) or abs(value) > _MAX_VALUE or math.isnan(value):
             raise InvalidInputError(f"value={value!r} of {sensor_id=} is invalid; expected a finite float32 number")
         return float(value)
-
-
-def _find_history(reports: list[_Reading], start_us: int, end_us: int) -> set[_Reading]:
-    """Return the reports in a sensor's ascending run from before `start_us` to after `end_us`.
-
-    The clock has shown only the times between the two, so such a run is recorded data that happens to overlap them.
-    """
-    runs: dict[int, list[list[_Reading]]] = {}
-    for report in reports:
-        sensor_runs = runs.setdefault(report.wire_index, [[]])
-        if sensor_runs[-1] and report.event_time_us < sensor_runs[-1][-1].event_time_us:
-            sensor_runs.append([])
-        sensor_runs[-1].append(report)
-    return {
-        report
-        for sensor_runs in runs.values()
-        for run in sensor_runs
-        if run[0].event_time_us < start_us and run[-1].event_time_us > end_us
-        for report in run
-    }
 
 
 def _validate_stamp(event_time_us: int | None, quality: int) -> None:

@@ -58,6 +58,8 @@ GATEWAY_DTYPE = np.dtype(
         ("credit", "<i8"),  # In readings; the last batch of a credit can make it negative.
         ("clock_lead_us", "<i8"),
         ("invalid_count", "<i8"),
+        ("reading_count", "<i8"),
+        ("late_count", "<i8"),
     ]
 )
 
@@ -84,6 +86,8 @@ def _admit_batches(
         gateway = gateways[result["gateway_index"]]
         gateway["clock_lead_us"] = result["clock_lead_us"]
         gateway["invalid_count"] += result["invalid_count"]
+        gateway["reading_count"] += result["reading_count"]
+        gateway["late_count"] += result["late_count"]
         if result["verdict"] == _LIVE:
             limit_bytes = HEAVY_PENDING_BYTES if gateway["usage_bytes"] > mean_usage_bytes else MAX_PENDING_BYTES
             if live_pending_bytes >= limit_bytes // limit_divisor:

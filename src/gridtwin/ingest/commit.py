@@ -4,8 +4,8 @@ import asyncio
 import functools
 import time
 from collections import defaultdict
-from collections.abc import Iterator
-from typing import NamedTuple, Protocol
+from collections.abc import Callable, Coroutine, Iterator
+from typing import Literal, NamedTuple, Protocol
 
 import numpy as np
 
@@ -15,21 +15,24 @@ from gridtwin.ingest import metrics
 from gridtwin.ingest.admission import MIN_LARGE_BATCH_BYTES, Admission
 from gridtwin.ingest.clocks import ClockMonitor
 from gridtwin.ingest.connection import GatewayConnection
+from gridtwin.ingest.good_copies import GoodCopyFinder
 from gridtwin.ingest.moved_gateways import BatchCopier
 from gridtwin.ingest.points import GatewayPoints
 from gridtwin.ingest.shares import MAX_BATCHES_PER_S, GatewayShares
 from gridtwin.ingest.validation import RESULT_DTYPE, Verdict, create_rejection, validate_batches
-from gridtwin.ingest.wrong_clocks import WrongClockTable
 from gridtwin.log.entries import EntryId, StreamKind
 from gridtwin.log.segment import RECORD_VERSION, get_record_bytes
 from gridtwin.protocol.batch import READING_SIZE
-from gridtwin.protocol.gateway import ACKNOWLEDGEMENT, ClockWarning, Refusal, RefusalCause, encode_control
+from gridtwin.protocol.gateway import ACKNOWLEDGEMENT, Refusal, RefusalCause, encode_control
 from gridtwin.protocol.packing import BatchPacker, copy_batches
 from gridtwin.runtime.clock import ClusterClock
 
 MAX_GROUP_BYTES = 2 << 20
 MAX_DEFERRED_BYTES = 16 << 20
-"""Of the batches that wait while the node verifies its clock."""
+"""Of the batches that wait while the node verifies its clock, or looks their flagged readings up."""
+MAX_UNPROVEN_DURATION_S = 3.0
+"""A connection whose batches are refused for their lag for this long is closed. A gateway of release 0.4.0 sends no
+proof of its own, but judges all that precedes the next Welcome."""
 MIN_RETRY_DELAY_S = 0.05
 MAX_RETRY_DELAY_S = 4.0
 DISK_SHARE_RETRY_DELAY_S = 1.0
@@ -44,11 +47,13 @@ MAX_REPLAY_ENTRY_BYTES = 512 << 10
 REPLAY_ENTRY_SPAN_US = 60_000_000
 """The event-time index has one range per entry, so an entry that is large enough ends after this span."""
 
+_NEEDS_COPY, _NEEDS_LOOKUP = 1, 2
 _ACKNOWLEDGEMENT_SIZE = ACKNOWLEDGEMENT.size
-_CLOCK_MESSAGE = (
-    "sent_at_us is behind the cluster clock; reconnect and wait for the Welcome, so that a slow clock can be "
-    "distinguished from a delay"
+_UNPROVEN_MESSAGE = (
+    "sent_at_us is over 1 s behind the cluster clock; take a sample of that clock, or reconnect and wait for the "
+    "Welcome, so that a slow clock can be distinguished from a delay"
 )
+DISPUTE_MESSAGE = "most gateways agree on a time that is over 1 s from the cluster clock; check the cluster's clocks"
 _LEAD_MESSAGE = "the batch is ahead of the cluster clock, which this node cannot verify at present"
 
 
@@ -75,8 +80,7 @@ class _Responses(NamedTuple):
 class GroupCollector:
     """Collects batches until `commit_group` is called, or until MAX_GROUP_BYTES."""
 
-    def __init__(self, committer: "Committer", gateway_count: int, wrong_clocks: WrongClockTable) -> None:
-        self.clocks = ClockMonitor(gateway_count, wrong_clocks)
+    def __init__(self, committer: "Committer") -> None:
         self.scheduled_s = 0.0
         """When the present round of reading was due."""
         self._committer = committer
@@ -99,7 +103,7 @@ class GroupCollector:
         connections, messages = self._connections, self._messages
         if messages:
             self._connections, self._messages, self._size = [], [], 0
-            self._committer.commit_batches(connections, messages, self.clocks, min(self.scheduled_s, time.monotonic()))
+            self._committer.commit_batches(connections, messages, min(self.scheduled_s, time.monotonic()))
 
 
 class Committer:
@@ -111,7 +115,10 @@ class Committer:
         shares: GatewayShares,
         clock: ClusterClock,
         copier: BatchCopier,
+        good_copies: GoodCopyFinder,
     ) -> None:
+        self.clocks = ClockMonitor(len(points.catalog.gateways))
+        self._good_copies = good_copies
         self.replayed_reading_count = self.written_reading_count = self.written_bytes = 0
         self.points = points
         self._log = log
@@ -135,19 +142,16 @@ class Committer:
             self._refuse_as_overloaded(connection, [message])
         return must_refuse
 
-    def commit_batches(
-        self, connections: list[GatewayConnection], messages: list[bytes], clocks: ClockMonitor, scheduled_s: float
-    ) -> None:
+    def commit_batches(self, connections: list[GatewayConnection], messages: list[bytes], scheduled_s: float) -> None:
         now_s = time.monotonic()
         self._admission.record_group(now_s - scheduled_s, now_s - self._commit_time_s)
         self._commit_time_s = now_s
-        self._store_batches(connections, messages, clocks, scheduled_s, self._clock.get_time_us(), False)
+        self._store_batches(connections, messages, scheduled_s, self._clock.get_time_us(), False)
 
     def _store_batches(
         self,
         connections: list[GatewayConnection],
         messages: list[bytes],
-        clocks: ClockMonitor,
         scheduled_s: float,
         now_us: int,
         is_time_verified: bool,
@@ -155,9 +159,7 @@ class Committer:
         payload = bytearray().join(messages)
         results = np.zeros(len(connections), RESULT_DTYPE)
         gateways = np.array([connection.gateway_index for connection in connections], np.int32)
-        results["unchecked_since_us"], results["has_known_error"] = clocks.get_unchecked_times_us(
-            connections, gateways, messages, now_us
-        )
+        results["judged_until_us"] = [connection.judged_until_us for connection in connections]
         acknowledgements = np.empty(len(connections) * _ACKNOWLEDGEMENT_SIZE, np.uint8)
         validate_batches(
             np.frombuffer(payload, np.uint8),
@@ -170,34 +172,30 @@ class Committer:
             acknowledgements,
         )
         self.points.mark_batches(np.frombuffer(payload, np.uint8), results)
-        clocks.check_leads(results, is_time_verified)
-        for row in clocks.check_batches(connections, payload, results, now_us):
-            if connections[row].judges_own_clock:
-                connections[row].send_control(ClockWarning())
+        self.clocks.check_leads(results, is_time_verified)
+        self.clocks.check_lags(connections, payload, results, now_us, time.monotonic())
         self._shares.check_batches(results, self._log.free_bytes)
         flawless_count, reading_count, min_time_us, max_time_us = self._admission.admit_batches(
             results, self._log.get_pending_bytes(StreamKind.LIVE), self._log.get_pending_bytes(StreamKind.REPLAY)
         )
-        needs_copy = None
+        detours = results["needs_lookup"] * _NEEDS_LOOKUP
         if self.points.has_moved_gateways:
-            needs_copy = self._copier.select_batches(self.points, payload, results)
-        if flawless_count == len(connections) and (needs_copy is None or not needs_copy.any()):
+            detours |= self._copier.select_batches(self.points, payload, results) * _NEEDS_COPY
+        if flawless_count == len(connections) and not detours.any():
             responses = _Responses(connections, acknowledgements.tobytes(), reading_count, scheduled_s)
             self._append_entry(StreamKind.LIVE, payload, results, min_time_us, max_time_us, responses)
             return
 
         self._answer_exceptions(connections, messages, results)
         if deferred := np.flatnonzero(results["verdict"] == Verdict.LEAD_UNVERIFIED).tolist():
-            self._defer_batches([connections[row] for row in deferred], [messages[row] for row in deferred], clocks)
-        # A failure of another shard must not refuse the batches that need no copy.
-        entries = [(kind, rows, False) for kind, rows in _divide_entries(results)]
-        if needs_copy is not None:
-            entries = [
-                (kind, rows[needs_copy[rows] == is_copied], is_copied)
-                for kind, rows, _ in entries
-                for is_copied in np.unique(needs_copy[rows]).tolist()
-            ]
-        for kind, rows, is_copied in entries:
+            self._defer_batches([connections[row] for row in deferred], [messages[row] for row in deferred])
+        # A slow lookup or a failure of another shard must not hold back the batches that need neither.
+        entries = [
+            (kind, rows[detours[rows] == detour], detour)
+            for kind, rows in _divide_entries(results)
+            for detour in np.unique(detours[rows]).tolist()
+        ]
+        for kind, rows, detour in entries:
             selected = results[rows]
             responses = _Responses(
                 [connections[row] for row in rows.tolist()],
@@ -206,10 +204,45 @@ class Committer:
                 scheduled_s,
             )
             min_time_us, max_time_us = int(selected["min_time_us"].min()), int(selected["max_time_us"].max())
-            self._append_entry(kind, payload, selected, min_time_us, max_time_us, responses, is_copied)
+            needs_copy = bool(detour & _NEEDS_COPY)
+            own_payload = _extract_batches(payload, selected) if detour & _NEEDS_LOOKUP else payload
+            append_entry = functools.partial(
+                self._append_entry, kind, own_payload, selected, min_time_us, max_time_us, responses, needs_copy
+            )
+            if detour & _NEEDS_LOOKUP:
+                self._defer_work(
+                    self._look_up_batches(own_payload, selected, responses, needs_copy, append_entry), own_payload
+                )
+            else:
+                append_entry()
 
-    def _defer_batches(self, connections: list[GatewayConnection], messages: list[bytes], clocks: ClockMonitor) -> None:
-        """Store the batches once the clock is verified, because a flag also voids every good copy of a reading."""
+    def _defer_work(self, work: Coroutine[None, None, None], *buffers: bytes | bytearray) -> None:
+        task = asyncio.create_task(work)
+        self._deferred_bytes[task] = sum(map(len, buffers))
+        task.add_done_callback(self._deferred_bytes.pop)
+
+    async def _look_up_batches(
+        self,
+        payload: bytearray,
+        batches: RecordArray,
+        responses: _Responses,
+        reads_earlier_keys: bool,
+        append_entry: Callable[[], None],
+    ) -> None:
+        try:
+            if sum(self._deferred_bytes.values()) > MAX_DEFERRED_BYTES:
+                raise UnavailableError("too many flagged readings await their lookup in the log")
+            offsets = batches["offset"].tolist()
+            await self._good_copies.clear_flags(self.points.catalog, payload, offsets, reads_earlier_keys)
+        except UnavailableError as error:
+            for index, connection in enumerate(responses.connections):
+                message = responses.acknowledgements[index * _ACKNOWLEDGEMENT_SIZE :][:_ACKNOWLEDGEMENT_SIZE]
+                _refuse_batches(connection, [message], "needs_credit", 4 * MIN_RETRY_DELAY_S, str(error))
+        else:
+            append_entry()
+
+    def _defer_batches(self, connections: list[GatewayConnection], messages: list[bytes]) -> None:
+        """Store the batches once the clock is verified, because a flag cannot be withdrawn."""
         arrival_s = time.monotonic()
 
         def refuse_batches() -> None:
@@ -220,16 +253,14 @@ class Committer:
             if await self._clock.verify_time():
                 now_s = time.monotonic()
                 arrival_us = self._clock.get_time_us() - round((now_s - arrival_s) * 1e6)
-                self._store_batches(connections, messages, clocks, now_s, arrival_us, True)
+                self._store_batches(connections, messages, now_s, arrival_us, True)
             else:
                 refuse_batches()
 
         if sum(self._deferred_bytes.values()) > MAX_DEFERRED_BYTES:
             refuse_batches()
         else:
-            task = asyncio.create_task(store_batches())
-            self._deferred_bytes[task] = sum(map(len, messages))
-            task.add_done_callback(self._deferred_bytes.pop)
+            self._defer_work(store_batches(), *messages)
 
     def _answer_exceptions(
         self, connections: list[GatewayConnection], messages: list[bytes], results: RecordArray
@@ -271,8 +302,20 @@ class Committer:
             text = f"the gateway has used its share of this node's free_bytes={self._log.free_bytes:.0f}"
             _refuse_batches(connection, batches, "unavailable", DISK_SHARE_RETRY_DELAY_S, text)
             connection.suspend_reading(DISK_SHARE_RETRY_DELAY_S)
+        elif verdict == Verdict.CLOCK_DISPUTED:
+            _refuse_batches(connection, batches, "unavailable", 1.0, DISPUTE_MESSAGE, "disputed")
         else:
-            _refuse_batches(connection, batches, "unavailable", MIN_RETRY_DELAY_S, _CLOCK_MESSAGE)
+            self._refuse_as_unproven(connection, batches)
+
+    def _refuse_as_unproven(self, connection: GatewayConnection, batches: list[bytes]) -> None:
+        """A gateway that takes samples keeps its connection, because handshakes would deepen an overload."""
+        now_s, (first_s, last_s) = time.monotonic(), connection.unproven_period_s
+        first_s = first_s if now_s - last_s < MAX_UNPROVEN_DURATION_S else now_s
+        connection.unproven_period_s = first_s, now_s
+        must_close = not connection.judged_until_us or now_s - first_s > MAX_UNPROVEN_DURATION_S
+        cause: RefusalCause = "unavailable" if must_close else "overloaded"
+        _refuse_batches(connection, batches, cause, MIN_RETRY_DELAY_S, _UNPROVEN_MESSAGE, "unproven")
+        if must_close:
             connection.close()
 
     def _refuse_as_overloaded(self, connection: GatewayConnection, batches: list[bytes]) -> None:
@@ -344,13 +387,25 @@ class Committer:
 
 
 def _refuse_batches(
-    connection: GatewayConnection, messages: list[bytes], cause: RefusalCause, delay_s: float, text: str = ""
+    connection: GatewayConnection,
+    messages: list[bytes],
+    cause: RefusalCause,
+    delay_s: float,
+    text: str = "",
+    clock: Literal["unproven", "disputed"] | None = None,
 ) -> None:
     """`messages` are batches or their acknowledgements, which start with the same fields."""
     batch_ids = (ACKNOWLEDGEMENT.unpack_from(message)[3] for message in messages)
     delay_ms = round(delay_s * 1000)
-    connection.write(b"".join([encode_control(Refusal(batch_id, cause, delay_ms, text)) for batch_id in batch_ids]))
-    metrics.REFUSED_BATCHES.labels(cause).inc(len(messages))
+    connection.write(b"".join([encode_control(Refusal(item, cause, delay_ms, text, clock)) for item in batch_ids]))
+    metrics.REFUSED_BATCHES.labels(cause if clock is None else f"clock_{clock}").inc(len(messages))
+
+
+def _extract_batches(payload: bytearray, batches: RecordArray) -> bytearray:
+    """Return a payload of `batches` alone, and change their offsets to it."""
+    extract = bytearray().join(payload[offset : offset + size] for offset, size in batches[["offset", "size"]].tolist())
+    batches["offset"] = np.cumsum(batches["size"]) - batches["size"]
+    return extract
 
 
 def _divide_entries(results: RecordArray) -> Iterator[tuple[StreamKind, Int64Array]]:

@@ -1,6 +1,7 @@
 """A log node's end of one gateway connection."""
 
 import asyncio
+import math
 import struct
 from collections.abc import Callable
 from typing import Protocol, cast
@@ -51,8 +52,9 @@ class GatewayConnection(asyncio.Protocol):
         self.principal: Principal | None = None
         self.channel: wire.Channel = "live"
         self.backlog_reading_count = 0
-        self.start_time_us = self.welcome_time_us = 0
-        self.judges_own_clock = False
+        self.judged_until_us = self.welcome_time_us = 0
+        self.unproven_period_s = -math.inf, -math.inf
+        """The first and the last time of the latest series of refusals for lack of a proof."""
         self.verified_lead_us = 0
         """Of the last ClockRequest for which this node has verified its own clock."""
         self.gateway_connections: list[GatewayConnection] = []

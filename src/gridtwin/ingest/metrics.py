@@ -7,6 +7,7 @@ REFUSED_BATCHES = Counter("gridtwin_ingest_refused_batches", "Batches answered w
 REJECTED_BATCHES = Counter("gridtwin_ingest_rejected_batches", "Batches that were invalid as a whole")
 REJECTED_READINGS = Counter("gridtwin_ingest_rejected_readings", "Invalid readings in otherwise valid batches")
 CONNECTIONS = Gauge("gridtwin_ingest_connections", "Open gateway connections")
+IS_CLOCK_DISPUTED = Gauge("gridtwin_ingest_clock_disputed", "1 while most gateways contradict the cluster clock")
 BACKLOG_READINGS = Gauge("gridtwin_ingest_backlog_readings", "Readings for which gateways have requested credit")
 REPLAY_RATE_LIMIT = Gauge("gridtwin_ingest_replay_limit_readings_per_second", "The rate at which credit is granted")
 COMMIT_SECONDS = Histogram(

@@ -1,7 +1,6 @@
 """Validates, marks and classifies the batches of one group commit, in place and in one kernel call."""
 
 from enum import IntEnum
-from typing import Any
 
 import numpy as np
 
@@ -14,7 +13,7 @@ from gridtwin.protocol.batch import (
     HAS_FUTURE_READINGS,
     HEADER_DTYPE,
     HEADER_SIZE,
-    IS_OF_OTHER_CLOCK,
+    IS_JUDGED,
     LIVE_WINDOW_US,
     MAX_CLAIM_DISTANCE_US,
     MAX_CLOCK_LEAD_US,
@@ -39,12 +38,14 @@ class Verdict(IntEnum):
     OVERLOADED = 5
     """Set by admission control, like NEEDS_CREDIT."""
     NEEDS_CREDIT = 6
-    CLOCK_UNVERIFIED = 7
+    CLOCK_UNPROVEN = 7
     """Set by the clock check: the batch was either delayed or stamped by a slow clock."""
     OVER_RATE_SHARE = 8
     OVER_DISK_SHARE = 9
     LEAD_UNVERIFIED = 10
     """Set by the clock check: either the batch is from the future, or this node's clock is behind."""
+    CLOCK_DISPUTED = 11
+    """Set by the clock check: the gateway's clock differs from the cluster's, and so do most others."""
 
 
 RESULT_DTYPE = np.dtype(
@@ -53,35 +54,39 @@ RESULT_DTYPE = np.dtype(
         ("max_time_us", "<i8"),
         ("clock_lead_us", "<i8"),
         ("max_lead_us", "<i8"),  # Of the readings, the claim and the clock that stamped them.
-        ("unchecked_since_us", "<i8"),  # An input: the cluster time from which the gateway's clock may be wrong, or 0.
-        ("has_known_error", "<i8"),  # An input: 1 if an error that the node remembers applies to the batch.
-        ("stamped_from_us", "<i8"),  # The lowest event time that counts as from that clock, or MAX_EVENT_TIME_US.
+        ("judged_until_us", "<i8"),  # An input: the gateway has judged the event times up to this one.
         ("offset", "<i4"),
         ("size", "<i4"),
         ("gateway_index", "<i4"),
         ("reading_count", "<i4"),
         ("invalid_count", "<i4"),
         ("verdict", "<i4"),
-    ]
+        ("late_count", "<i4"),  # The readings that were over 1 s old when their flush interval began.
+        ("has_good_time", "?"),  # It has a claim, or a reading without a clock flag.
+        ("needs_proof", "?"),  # Such a time is good only if the batch has arrived promptly.
+        ("needs_lookup", "?"),  # A reading with a clock flag may be stored without one.
+    ],
+    align=True,
 )
 
 _ACKNOWLEDGEMENT_SIZE = ACKNOWLEDGEMENT.size
 _ACKNOWLEDGEMENT_TAG = MessageType.ACKNOWLEDGEMENT | FORMAT_VERSION << 8
 _FUTURE = int(Quality.FUTURE)
 _CLOCK_UNSYNCHRONIZED = int(Quality.CLOCK_UNSYNCHRONIZED)
+_CLOCK_FLAGS = _FUTURE | _CLOCK_UNSYNCHRONIZED
 _MAX_POSITION = float(max(Position))
 
 
 @compile_leaf_kernel
 def _validate_readings(
     readings: RecordArray, is_breaker: BoolArray, is_on_change: BoolArray, min_offset_us: int, max_offset_us: int
-) -> tuple[int, int, int, int, bool]:
+) -> tuple[int, int, int, int, int, int, bool]:
     """Move the valid readings to the front, and mark those after `max_offset_us` as FUTURE.
 
-    Returns their count, their lowest and highest offset, the highest unmarked offset or -1, and whether an on-change
-    report became unusable. So is an unsynchronized one before `min_offset_us`, which would replace no earlier report.
+    Returns their count, the count before `min_offset_us`, their lowest and highest offset, the highest unmarked offset
+    or -1, the union of their stamps' bits, and whether an on-change report became unusable.
     """
-    count = 0
+    count = late_count = bits = 0
     low_us, high_us, newest_us = MAX_OFFSET_US, -1, -1
     has_lost_report = False
     for index in range(len(readings)):
@@ -101,32 +106,24 @@ def _validate_readings(
         else:
             newest_us = max(newest_us, offset_us)
             if reading["stamp"] & _CLOCK_UNSYNCHRONIZED and offset_us < min_offset_us:
-                has_lost_report |= is_on_change[wire_index]
+                has_lost_report |= is_on_change[wire_index]  # It would replace no earlier report.
+        late_count += offset_us < min_offset_us
+        bits |= reading["stamp"]
         low_us, high_us = min(low_us, offset_us), max(high_us, offset_us)
         if count != index:
             readings[count] = readings[index]
         count += 1
-    return count, low_us, high_us, newest_us, has_lost_report
+    return count, late_count, low_us, high_us, newest_us, bits, has_lost_report
 
 
 @compile_leaf_kernel
-def _has_marked_reading(readings: RecordArray) -> bool:
-    flags = 0
+def _find_flagged_readings(readings: RecordArray) -> tuple[int, int]:
+    """Return the count and the lowest offset of the readings with a clock flag."""
+    count, low_us = 0, MAX_OFFSET_US
     for index in range(len(readings)):
-        flags |= readings[index]["stamp"]
-    return flags & _FUTURE != 0
-
-
-@compile_leaf_kernel
-def _find_stamped_from_us(header: Any, unchecked_since_us: int, clock_lead_us: int) -> int:
-    """Return the lowest event time that the clock of `sent_at_us` can have stamped while it was unchecked.
-
-    An earlier reading may be a copy of a good one, from before a reboot or a step of that clock.
-    """
-    from_us = unchecked_since_us + clock_lead_us - MAX_CLOCK_LEAD_US if unchecked_since_us else 0
-    if header["reported_until_us"] and abs(header["reported_until_us"] - header["sent_at_us"]) <= MAX_CLOCK_LEAD_US:
-        from_us = min(from_us, header["reported_from_us"])  # The gateway has just flushed this batch.
-    return int(from_us)
+        if readings[index]["stamp"] & _CLOCK_FLAGS:
+            count, low_us = count + 1, min(low_us, readings[index]["stamp"] >> 8)
+    return count, low_us
 
 
 @compile_leaf_kernel
@@ -166,28 +163,26 @@ def validate_batches(
             result["verdict"] = Verdict.INVALID_INTERVAL.value
             continue
 
-        lead_us = result["clock_lead_us"]
-        from_us = _find_stamped_from_us(header, result["unchecked_since_us"], lead_us)
-        if header["flags"] & IS_OF_OTHER_CLOCK and not result["has_known_error"]:
-            from_us, lead_us = MAX_EVENT_TIME_US, 0
-        result["stamped_from_us"] = from_us
+        judged_until_us = MAX_EVENT_TIME_US if header["flags"] & IS_JUDGED else result["judged_until_us"]
+        lead_us = 0 if header["flags"] & IS_JUDGED else result["clock_lead_us"]
+        flush_start_us = header["reported_from_us"] if until_us else now_us + result["clock_lead_us"]
         max_us = now_us + MAX_CLOCK_LEAD_US
         if lead_us > MAX_CLOCK_LEAD_US:
-            max_us = min(max_us, from_us - 1)
+            max_us = min(max_us, judged_until_us)
         start, end = gateway_sensor_start[gateway], gateway_sensor_start[gateway + 1]
         readings = body.view(READING_DTYPE)
-        count, low_us, high_us, newest_us, has_lost_report = _validate_readings(
+        count, late_count, low_us, high_us, newest_us, bits, has_lost_report = _validate_readings(
             readings,
             is_breaker[start:end],
             is_on_change[start:end],
-            header["reported_from_us"] - MAX_CLOCK_LEAD_US - base_us,
+            flush_start_us - MAX_CLOCK_LEAD_US - base_us,
             max_us - base_us,
         )
         result["max_lead_us"] = max(lead_us, until_us - now_us, base_us + high_us - now_us if count else 0)
         is_distant = count > 0 and abs(until_us - base_us) >= MAX_CLAIM_DISTANCE_US
         if has_lost_report or is_distant or until_us > max_us or not until_us:
             header["reported_from_us"] = header["reported_until_us"] = until_us = 0
-        header["flags"] = HAS_FUTURE_READINGS if _has_marked_reading(readings[:count]) else 0
+        header["flags"] = HAS_FUTURE_READINGS if bits & _FUTURE else 0
         header["reading_count"] = count
         header["gateway_index"] = gateway
         header["newest_offset_us"] = newest_us
@@ -204,6 +199,15 @@ def validate_batches(
         result["max_time_us"] = max_time_us
         result["reading_count"] = count
         result["invalid_count"] = len(readings) - count
+        result["late_count"] = late_count
+        flagged_count = 0
+        if bits & _CLOCK_FLAGS:
+            flagged_count, flagged_us = _find_flagged_readings(readings[:count])
+            # The readings of a claimed flush are new, and one that is still in the future was never stored as good.
+            max_resent_us = flush_start_us - MAX_CLOCK_LEAD_US - 1 if until_us else now_us + MAX_CLOCK_LEAD_US
+            result["needs_lookup"] = base_us + flagged_us <= max_resent_us
+        result["has_good_time"] = until_us != 0 or flagged_count < count
+        result["needs_proof"] = result["has_good_time"] and max_time_us > judged_until_us
         result["verdict"] = Verdict.LIVE.value if is_live else Verdict.REPLAY.value
 
 

@@ -24,7 +24,7 @@ HEADER_DTYPE = np.dtype(
         ("size", "<u4"),  # Of the whole message, in bytes.
         ("message_type", "u1"),
         ("format_version", "u1"),
-        ("flags", "<u2"),  # The log node replaces the gateway's IS_OF_OTHER_CLOCK with its own flags.
+        ("flags", "<u2"),  # The log node replaces the gateway's IS_JUDGED with its own flags.
         ("batch_id", "<u4"),  # Chosen by the gateway, and repeated in the response.
         ("reading_count", "<u4"),  # Set by the log node: the valid readings, which it moves to the front.
         ("gateway_index", "<u4"),  # Set by the log node, from the credential: the gateway's permanent key.
@@ -47,10 +47,8 @@ MAX_BATCH_SIZE = HEADER_SIZE + MAX_BODY_SIZE
 MAX_EVENT_TIME_US = 1 << 54
 """Event times lie in (0, MAX_EVENT_TIME_US), which ends in the year 2540."""
 
-IS_OF_OTHER_CLOCK = 1
-"""A gateway's header flag: the clock that gave `sent_at_us` stamped none of the readings, so it causes no flag."""
-IS_OF_UNKNOWN_CLOCK = 2
-"""With IS_OF_OTHER_CLOCK: the gateway that spooled the batch did not judge it, so a remembered error applies."""
+IS_JUDGED = 1
+"""A gateway's header flag: it has proven or flagged each time that its clock gave, so `sent_at_us` is not checked."""
 HAS_FUTURE_READINGS = 1
 """A header flag: the log node marked at least one reading as Quality.FUTURE."""
 ADDED_POINT_SHIFT = 1
@@ -62,8 +60,6 @@ LIVE_WINDOW_US = 10_000_000
 """A batch whose newest reading is older than this is replay, on whichever connection it arrives."""
 MAX_CLOCK_LEAD_US = 1_000_000
 """A reading or a gateway clock that is further ahead of the cluster clock is marked as Quality.FUTURE."""
-MAX_UNPROVEN_DURATION_US = 30_000_000
-"""A connection whose batches all lag for this long is renewed, which exposes a clock that has drifted."""
 INTEGRITY_INTERVAL_US = 10_000_000
 """The longest time between two reports of an on-change breaker, which bounds how far a reader of the log looks back."""
 MAX_CLAIM_US = 16_000_000

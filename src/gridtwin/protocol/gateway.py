@@ -41,7 +41,6 @@ class MessageType(IntEnum):
     CREDIT = 22
     MEMBERSHIP = 23
     CLOCK_RESPONSE = 24
-    CLOCK_WARNING = 25
 
 
 class SensorTable(msgspec.Struct, frozen=True):
@@ -90,9 +89,8 @@ class Welcome(msgspec.Struct, frozen=True, omit_defaults=True):
     time_us: int | None = None
     """The cluster clock between the Hello and this message, if the Hello had `time_us` and the node could verify it."""
     accepts_clock_requests: bool = False
-    """A node of release 0.3.0 closes the connection on a ClockRequest."""
     stored_until_us: int | None = None
-    """The end of the gateway's newest reported interval in the shard's log, if the node knows it."""
+    """With 0, a gateway of release 0.4.0 judges each unacknowledged batch again, which the node's lookup makes safe."""
 
 
 class ClockRequest(msgspec.Struct, frozen=True):
@@ -105,10 +103,6 @@ class ClockRequest(msgspec.Struct, frozen=True):
 class ClockResponse(msgspec.Struct, frozen=True):
     time_us: int | None
     """The cluster clock between the ClockRequest and this message, or None if the node could not verify it."""
-
-
-class ClockWarning(msgspec.Struct, frozen=True):
-    """A batch arrived over 1 s after its `sent_at_us`. A ClockRequest shows the gateway whether its clock is slow."""
 
 
 class Redirect(msgspec.Struct, frozen=True):
@@ -140,6 +134,8 @@ class Refusal(msgspec.Struct, frozen=True):
     cause: RefusalCause
     retry_after_ms: int
     message: str = ""
+    clock: Literal["unproven", "disputed"] | None = None
+    """The batch lacks IS_JUDGED and has arrived late, or most gateways contradict the cluster clock."""
 
 
 class InvalidReading(msgspec.Struct, frozen=True):
@@ -179,7 +175,6 @@ Control = (
     | Credit
     | Membership
     | ClockResponse
-    | ClockWarning
 )
 ControlType = TypeVar("ControlType", bound=Control)
 _MESSAGE_TYPES = {message_type.name.title().replace("_", ""): message_type for message_type in MessageType}

@@ -247,6 +247,8 @@ class GatewayInfo(msgspec.Struct, kw_only=True):
     expected_completion: str | None
     clock_lead_s: float | None
     invalid_reading_count: int
+    late_reading_share: float | None = None
+    """Of the readings that its log nodes have received, those over 1 s old when reported, as a slow device's are."""
 
 
 class GatewayReport(msgspec.Struct, kw_only=True):

@@ -98,6 +98,7 @@ class SimulatedGateway:
             flush_interval_s=None,
             max_buffered_bytes=max_buffered_bytes,
             clock=get_system_time_us if has_exact_clock else self._read_clock,
+            may_be_paused=True,  # The harder case, on every machine that runs the benchmark.
             on_acknowledged=self._handle_acknowledgement if recorder else None,
             on_refused=self._handle_refusal,
             on_rejected=self._handle_rejection if recorder else None,

@@ -1,0 +1,71 @@
+# A gateway's time is good only with a proof
+
+## Problem
+
+Release 0.4.0 had 20 notes on gateway clocks in bugs/ (C3, S6, J1 to J34), and still stored wrong times as good (J55, J4, J13, J12, S6, J5)
+and voided right ones (J1). They had two causes.
+
+- **Undecided counted as good.** A step dropped the boot's earlier samples, so with a round trip of 1.5 s a backlog that was 1.7 s slow was good (J55).
+  After a pause of a virtual machine, the next batch was stored before any sample could show it (J4).
+- **A flag voids every copy of a reading,** so client and node both guessed whether a good copy existed: `final_status`, `acknowledged_us`,
+  `inherited_end`, `stored_until_us`, the remembered errors of `wrong_clocks`, and a heuristic for recorded history. Each guess was wrong in some history.
+
+## Mechanism
+
+1. **One pure function** (`judge_time`) of a monotonic time, an offset and the boot's samples. A pause only raises the cluster clock's offset from the monotonic
+   clock, so an earlier sample bounds it from below and a later one from above. The result is good, provisional, undecided or flagged.
+2. **A prompt arrival is a later sample.** A provisional batch carries the present time of the clock that stamped it. If that is within 1 s at the node, the clock
+   was not slow when it stamped. Otherwise the node refuses it, and the client holds its batches until a sample decides.
+3. **The log decides whether a good copy exists.** Before it stores a clock flag, the node reads those identities, and removes the flag of any that it finds good.
+   So no verdict has to be stable, and no batch waits for the spool's disk.
+4. **Gateways outvote a wrong cluster clock** (Y212): while most of a node's gateways, and at least three, agree on another time, it refuses them.
+
+A stamp lists the ranges of event time that the clock has shown, with their offsets, and a verdict is a list of ranges. Its cost depends on the steps and samples
+that a batch overlaps, usually none. Only a flagged batch is touched, with one NumPy mask for each range.
+
+## Refuted designs
+
+| Design | Counterexample |
+|---|---|
+| Derive event times from the monotonic clock and the samples | Rewriting a time that was sent breaks P2, and a wrong cluster clock then gives good readings at a wrong time |
+| Assume the worst drift, 200 ppm | 2.9 s in 4 hours, so no long outage is ever decided. The drift is interpolated instead. |
+| Let any good copy win | A resend after the correction revives a wrong time |
+| Hold a late batch at the node until a ClockRequest proves it | The request waits in the same queue. No exchange can tell a delay of the uplink from a pause. |
+| Close the connection at each late batch | Handshakes deepen an overload. A client leaves a node after 200 ms, so a batch that is 1 s late is usually a copy that it has resent already, and refusing it saves the write. |
+| A batch's worst verdict for all of its readings | It flags up to 16 s of right times beside each fault |
+| Track each gateway's newest good time, to skip lookups | A listener on every entry of the live path, for a fault that is rare. Not built. |
+
+## Changes to the design on paper
+
+- **No new wire bit.** Header flag 1 already meant "do not check `sent_at_us`", so it is the proof bit, also at a node of 0.4.0.
+- **`stored_until_us` stays, as the constant 0.** Without the field, a 0.4.0 client keeps the verdict of each lost batch, which reopens J13 for it. With 0 it judges
+  all again, and the lookup protects what was stored.
+- **A 0.4.0 gateway never sets the bit on its present epoch.** A batch that needs over 1 s on its link would be refused for ever. So times before the Hello's count
+  as judged, and refusals that last 3 s close the connection. That one rule replaces the idle, 10 s and 30 s rules.
+- **Not every flag is looked up.** An application flags the readings of an unsynchronized device in each flush, and the lookup would delay that gateway's trips. Readings
+  inside their batch's claim are first reports, and those still in the future were never good.
+- **Lookups do not use replay credit,** which measures writes. They are ordinary scans, within the nodes' CPU limit for scans, one at a time and merged.
+  A batch is refused after 2 s, and the result is kept for its resend; otherwise a slow scan would never end in an acknowledgement.
+- **Without an earlier sample, the boot's first one gives both bounds.** The strict rule would flag every virtual gateway that starts before its link.
+- **Records of 0.3.0 are judged by the present clock,** as that release's gateway would be. Flagging them all would lose the use of a right backlog at each upgrade.
+- **Only proofs vote against the cluster clock.** In a reconnection storm most Hellos arrive over 1 s late, and would have outvoted a right clock. A lag votes only
+  in a batch that the gateway's own samples have flagged, or that the Welcome proves slow.
+
+## Check
+
+tests/ingest/test_clock_invariant.py runs the client's clock, the spool's records and the node's checks in virtual time, with steps, drift, pauses, restarts, reboots,
+asymmetric delays and losses. It fails without the arrival check, the lookup, the earlier samples, or the flag at a boot's end.
+
+- It draws its schedules from seeds. With Hypothesis, 300 lists of events were too repetitive: two of the four disabled rules went unnoticed.
+- 10,000 schedules with faults (75,000 readings) had no violation.
+- The first version flagged a right clock in 30 of 10,000 schedules. The boot's first sample had a slow downlink, and was kept because the next one was not wholly
+  inside it. A slow sample now gives way to any better one that agrees with it: 0 of 10,000.
+
+## Cost
+
+- A machine that may be paused loses the use of a backlog that a reboot ends, and sends nothing while its uplink lags by over 1 s.
+- A pause that a step then corrects flags the whole outage; 0.4.0 kept the part after the step. So does a slew to over 1 s ahead, which it interpolated.
+- A clock whose error is within a slow link's round trip of 1 s stays undecided, and its readings wait in the spool.
+- A flagged copy can still overtake a good one that no node has acknowledged yet. Both are then stored, and the reading is flagged.
+- CPU time on a busy machine, best of 15, twice: `submit_encoded` with its acknowledgement took 25 to 28 µs before and after. Validation took 3.5 ns for each reading
+  before, and 3.8 to 4.2 ns after, with the count of late readings (Y211).
