@@ -59,7 +59,11 @@ def measure_covered_gap(simulation: Simulation, record: InspectorRecord, finding
             areas = np.searchsorted(system.partition.gateway_start, gateways, side="right") - 1
             is_affected = (start_us <= updates["as_of_us"]) & (updates["as_of_us"] < end_us + MAX_READING_AGE_US)
             deficit[np.ix_(is_affected, add_neighbour_areas(system, areas))] = 0
-        is_covered = deficit.sum(axis=1) < (1 - COVERAGE_TARGET) * expected.sum()
+        missing_fractions = deficit.sum(axis=1) / max(expected.sum(), 1)
+        is_covered = (missing_fractions < 1 - COVERAGE_TARGET) & expected.any()
+        findings.add_maximum(
+            "max_missing_fraction", missing_fractions[_is_measured(simulation, updates)].max(initial=0)
+        )
     measure_max_gap(simulation, updates["received_at_us"][is_covered], findings)
     findings.add_sum("uncovered_version_count", (~is_covered & _is_measured(simulation, updates)).sum())
 

@@ -6,10 +6,11 @@ from typing import get_args
 import numpy as np
 
 from gridtwin.arrays import BoolArray, Int64Array
+from gridtwin.simulator.scenario import CoreLimitSpec
 from gridtwin.simulator.simulation import Simulation
 from gridtwin.verification import soak
 from gridtwin.verification.freshness import explain_tail
-from gridtwin.verification.histogram import get_percentile_ms
+from gridtwin.verification.histogram import NEVER_MS, get_percentile_ms
 from gridtwin.verification.summary import Findings, Promise
 
 Report = dict[str, object]
@@ -41,6 +42,8 @@ NORMAL_DAY_CORES = 8.0
 TLS_CORES = 14.0
 MAX_INTERFERENCE_RATIO = 1.25
 MIN_ISOLATION_SAMPLE_COUNT = 100
+RECOVERY_SPAN_S = 5
+CORE_LIMIT_TARGETS = {"max_missing_fraction": 0.05, "core_limit_recovery_s": 10.0}
 
 RATIOS = {
     "false_value_fraction": ("false_value_count", "checked_value_count"),
@@ -116,6 +119,17 @@ def _check_isolation(simulation: Simulation, findings: Findings, by_second: Int6
         findings.violation_counts.pop("P12", None)
 
 
+def measure_recovery_s(by_second: Int64Array, limit: CoreLimitSpec) -> float:
+    """Return the time from the end of `limit` until RECOVERY_SPAN_S have the median freshness from before it."""
+    earlier_ms = get_percentile_ms(by_second[: int(limit.start_s)], 50) or 0.0
+    end_s = limit.start_s + limit.duration_s
+    for second in range(math.ceil(end_s), len(by_second) - RECOVERY_SPAN_S + 1):
+        later_ms = get_percentile_ms(by_second[second : second + RECOVERY_SPAN_S], 50)
+        if later_ms is not None and later_ms <= MAX_INTERFERENCE_RATIO * earlier_ms:
+            return second - end_s
+    return NEVER_MS / 1000
+
+
 def _find_missed_targets(simulation: Simulation, report: Report) -> list[str]:
     scenario, upper, lower = simulation.scenario, UPPER_TARGETS | soak.TARGETS, dict(LOWER_TARGETS)
     if len(simulation.system.grid.buses) >= FULL_SIZE_BUS_COUNT:
@@ -127,6 +141,7 @@ def _find_missed_targets(simulation: Simulation, report: Report) -> list[str]:
     upper |= {f"freshness_with_{name}_ratio": MAX_INTERFERENCE_RATIO for name in ("queries", "what_if_burst", "replay")}
     upper |= {"faulted_area_error_ratio": upper["error_ratio"], "good_sensor_flagged_fraction": 0.001}
     lower |= {"acknowledged_within_1_s_fraction": 0.999, "corrupt_sensor_detection_fraction": 0.95}
+    upper |= CORE_LIMIT_TARGETS if scenario.core_limit else {}
     is_impaired = scenario.impairments.fraction or scenario.corruptions or scenario.grid.parameter_error
     if not (is_impaired or scenario.region_events or scenario.gateway_faults or scenario.node_faults):
         upper["error_ratio"] = CLEAN_ERROR_RATIO
@@ -192,6 +207,8 @@ def build_report(simulation: Simulation, findings: Findings) -> Report:
         report |= explain_tail(findings)
         if scenario.cluster.archive_after_s is not None:
             report |= soak.describe_parts(findings, by_second, _find_undisturbed_seconds(simulation, len(by_second)))
+        if scenario.core_limit is not None:
+            report["core_limit_recovery_s"] = measure_recovery_s(by_second, scenario.core_limit)
         _check_isolation(simulation, findings, by_second, report)
     report |= dict(sorted(figures.items()))
     checked = [promise for promise in get_args(Promise) if promise in findings.violation_counts]
