@@ -33,6 +33,8 @@ class _Worker:
     quarantined_at_s: float = -1e9
     quarantine_s: float = 0.0
     needs_link_check: bool = False
+    step_count: int = 0
+    is_busy: bool = False
 
 
 class WorkerMonitor:
@@ -66,6 +68,17 @@ class WorkerMonitor:
             worker.needs_link_check = worker.heard_at_s >= 0
         self.record_silence(now_s - worker.heard_at_s, now_s)
         worker.heard_at_s, worker.waiting_for = now_s, waiting_for
+
+    def record_activity(self, name: str, step_count: int, is_busy: bool, members: Collection[str]) -> bool:
+        """Return whether the attempts of `members` are merely slow: `name` has advanced, or most of them are busy.
+
+        A failed worker or a lost message soon leaves most workers waiting, and none advancing.
+        """
+        worker = self._workers[name]
+        has_advanced, worker.step_count, worker.is_busy = step_count != worker.step_count, step_count, is_busy
+        if name not in members:
+            return False
+        return has_advanced or (is_busy and 2 * sum(self._workers[item].is_busy for item in members) > len(members))
 
     def is_live(self, name: str, now_s: float) -> bool:
         return now_s - self._workers[name].heard_at_s < self.suspicion_timeout_s
