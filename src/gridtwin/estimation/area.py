@@ -262,6 +262,8 @@ class Area:
         self._whole_frame = whole_frame = normalize_frame(frame, self.index, self._frame_counts)
         self._backups.select_gateways(whole_frame.gateway_age_us)
         self._frame = self._load_settings(whole_frame)
+        if self._has_frame:
+            self._states.record_gateways(self._frame, as_of_us)
         if self._adopted is not None and self._has_frame:
             self._checkpoints.continue_facts(*self._adopted, self._frame.quantities, as_of_us)
             self._adopted = None
@@ -735,6 +737,8 @@ class Area:
             self.tables.rows["weight"], self.tables.rows["excess"] = 0.0, np.inf
             self.tables.estimate_point[:] = np.nan_to_num(self.tables.point)
         ties.describe_tie_ends(self.tables, True, True, tie_table)
+        if self._has_frame and self._is_live:
+            self._states.describe_tie_silence(self._frame, tie_table)
 
     def create_state(self, as_of_us: int, tie_table: RecordArray, is_live: bool, is_grid_silent: bool) -> State:
         if not self._has_frame:
@@ -777,7 +781,7 @@ class Area:
                 self.explainer.request_search(Urgency.DEFERRABLE)
         breaker_states = self._states.describe_sensors(frame, tie_table, as_of_us)
         if self._has_failed:
-            state = self._states.create_failed_state(frame, breaker_states, is_live)
+            state = self._states.create_failed_state(frame, breaker_states, tie_table, is_live)
             return self._setting_labeller.add_settings(state, as_of_us)
         self._states.update_lag_variances(as_of_us, is_live)
         if self._has_deadbands:

@@ -297,6 +297,7 @@ TIE_END_DTYPE = np.dtype(
         ("assumed_far_report", "u1"),
         ("supply_time_ms", "<u2"),  # Of a closing that may have energized the tie from here; see `operations`.
         ("correction", CORRECTION_DTYPE),
+        ("silence", "u1"),  # Flags of `publication.silence`, after a live solve.
     ],
     align=True,
 )

@@ -97,10 +97,15 @@ class StateBuilder:
         counts = np.bincount(quantities[quantities >= 0], minlength=len(self._quantity_map))
         return np.asarray(self._quantity_map["row"][(counts > 0) & (counts == np.diff(index.quantity_start))], np.int32)
 
+    def record_gateways(self, frame: Frame, as_of_us: int) -> None:
+        self._gateways.update_status(as_of_us, frame.gateway_age_us)
+
+    def describe_tie_silence(self, frame: Frame, tie_table: RecordArray) -> None:
+        silence.describe_tie_silence(self._tables, self._gateways.status, frame.gateway_age_us, tie_table)
+
     def describe_sensors(self, frame: Frame, tie_table: RecordArray, as_of_us: int) -> RecordArray:
         """Update the list of rejected sensors, and return the labelled breakers."""
         tables = self._tables
-        self._gateways.update_status(as_of_us, frame.gateway_age_us)
         is_silent = len(frame.gateway_age_us) > 0 and _CURRENT not in self._gateways.status.tobytes()
         self._silence_s = 1e-6 * min(int(frame.gateway_age_us.min()), MAX_READING_AGE_US) if is_silent else 0.0
         breaker_states = np.zeros(self._breaker_count, BREAKER_DTYPE)
@@ -144,13 +149,16 @@ class StateBuilder:
         parameters["reason"] = np.where(is_certain, Reason.INFERRED_FROM_FLOWS, Reason.CONTRADICTED)
         return parameters
 
-    def create_failed_state(self, frame: Frame, breaker_states: RecordArray, is_live: bool) -> State:
+    def create_failed_state(
+        self, frame: Frame, breaker_states: RecordArray, tie_table: RecordArray, is_live: bool
+    ) -> State:
         tables = self._tables
         state = create_unknown_state(*self.row_counts)
         state.buses["reason"] = state.branches["reason"] = state.energized["reason"] = Reason.NOT_CONVERGED
         if is_live:
             silence.withhold_unconfirmed_values(
                 tables,
+                tie_table,
                 self._gateways.status,
                 frame.gateway_age_us,
                 False,
@@ -198,6 +206,7 @@ class StateBuilder:
         if is_live:
             silence.withhold_unconfirmed_values(
                 tables,
+                tie_table,
                 self._gateways.status,
                 frame.gateway_age_us,
                 is_grid_silent,
