@@ -1,5 +1,6 @@
 """The gateways and the log: turns flushes into the entries that a log node would store, at their times of arrival."""
 
+import math
 from collections import deque
 
 import numpy as np
@@ -8,6 +9,7 @@ from gridtwin.ingest.clocks import MAX_CLOCK_LAG_US
 from gridtwin.model.sensors import Quality
 from gridtwin.protocol import batch
 from gridtwin.simulator.encoding import encode_flushes
+from gridtwin.simulator.runner import MAX_LAG_US
 
 PROCESS_COUNT = 8
 """With lateness, the gateways of one simulated process are late together."""
@@ -28,7 +30,9 @@ def split_message(header, body):
 
 
 class GatewayFleet:
-    def __init__(self, simulation, lateness_ms, random):
+    def __init__(self, simulation, lateness_ms, random, speed=math.inf):
+        """A simulator with a `speed` below 1 needs longer than a flush interval for each flush, and falls behind."""
+        self._speed, self._lag_us = speed, 0.0
         self._simulation, gateways = simulation, simulation.tables.gateways
         process_count = PROCESS_COUNT if lateness_ms or len(gateways) > 1000 else 1
         groups = [np.arange(index, len(gateways), process_count, np.int32) for index in range(process_count)]
@@ -74,7 +78,7 @@ class GatewayFleet:
             end_us + simulation.tables.gateways["link_delay_us"][gateways],
         )
         lateness_us = np.interp(sent_at_us, 1e6 * np.arange(len(knots_us)), knots_us)
-        committed_at_us = np.ceil((sent_at_us + lateness_us + 2_500 * process) / GROUP_COMMIT_US) * GROUP_COMMIT_US
+        committed_at_us = np.ceil((sent_at_us + lateness_us + self._lag_us + 2_500 * process) / GROUP_COMMIT_US) * GROUP_COMMIT_US
         arrivals_us = start_us + committed_at_us - 2_500 * process + DELIVERY_US
         self._queues[process].append([np.maximum.accumulate(arrivals_us), messages])
 
@@ -82,8 +86,10 @@ class GatewayFleet:
         """Return the payloads of the entries that were committed since the previous call."""
         simulation, entries = self._simulation, []
         while simulation.start_time_us + self._flush_index * simulation.scenario.flush_interval_us <= now_us:
-            for process in range(len(self._groups)):
+            interval_us, is_sent = simulation.scenario.flush_interval_us, self._lag_us <= MAX_LAG_US
+            for process in range(len(self._groups) * is_sent):
                 self._encode_flush(process)
+            self._lag_us = max(self._lag_us + is_sent * interval_us / self._speed - interval_us, 0)
             self._flush_index += 1
         for queue in self._queues:
             while queue:

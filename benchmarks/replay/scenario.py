@@ -9,6 +9,7 @@ benchmark's five samples and the versions with the largest errors with the refer
 import argparse
 import asyncio
 import copy
+import math
 from collections import Counter
 
 import numpy as np
@@ -167,6 +168,7 @@ def parse_options(arguments=None):
         ("interval-ms", 50.0),
         ("lag-ms", 120.0),
         ("lateness-ms", 0.0),
+        ("gateway-speed", math.inf),
         ("gap-probability", 0.0),
         ("cancellation-probability", 0.0),
         ("missing-shard-probability", 0.0),
