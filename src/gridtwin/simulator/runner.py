@@ -1,12 +1,14 @@
 """A gateway process: sends its share of the gateways' flushes on schedule, open loop."""
 
 import asyncio
+import contextlib
 import gc
 import math
+import os
 import signal
 import time
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
@@ -32,6 +34,9 @@ from gridtwin.simulator.simulation import Simulation
 
 MAX_LAG_US = 3_000_000
 """A flush that is later than this is skipped, as after a suspension of the machine."""
+SCHEDULE_NICENESS = -10
+"""Real gateways have their own processors. A process that waits for a core among busy servers falls behind, which makes
+those busier; see journal/overload-feedback.md."""
 MAX_BUSY_US = 5000
 """A late process sends for this long before it lets the event loop read responses."""
 MAX_CONNECTING_LAG_US = 10_000
@@ -224,10 +229,23 @@ class GatewayProcess:
             await asyncio.sleep(0.05)
 
 
+@contextlib.contextmanager
+def raise_priority() -> Iterator[None]:
+    """Give this thread and its new threads SCHEDULE_NICENESS, if the user may (CAP_SYS_NICE or RLIMIT_NICE)."""
+    niceness = os.getpriority(os.PRIO_PROCESS, 0)
+    with contextlib.suppress(PermissionError):
+        os.setpriority(os.PRIO_PROCESS, 0, min(niceness, SCHEDULE_NICENESS))
+    try:
+        yield
+    finally:
+        os.setpriority(os.PRIO_PROCESS, 0, niceness)
+
+
 def run_gateways(simulation: Simulation, config_path: Path, index: int = 0, count: int = 1) -> GatewayRecord:
     """Run one process's gateways against the cluster of `config_path` for the whole scenario."""
     process = _create_process(simulation, config_path, index, count, is_recorded=True)
-    uvloop.run(process.run_schedule())
+    with raise_priority():
+        uvloop.run(process.run_schedule())
     assert process.recorder is not None
     record = process.recorder.build_record(process.cpu_cores)
     if not record.summary.is_schedule_held:
