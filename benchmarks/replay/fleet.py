@@ -77,8 +77,8 @@ class GatewayFleet:
             self._lateness_us[process],
             end_us + simulation.tables.gateways["link_delay_us"][gateways],
         )
-        lateness_us = np.interp(sent_at_us, 1e6 * np.arange(len(knots_us)), knots_us)
-        committed_at_us = np.ceil((sent_at_us + lateness_us + self._lag_us + 2_500 * process) / GROUP_COMMIT_US) * GROUP_COMMIT_US
+        lateness_us = self._lag_us + np.interp(sent_at_us, 1e6 * np.arange(len(knots_us)), knots_us)
+        committed_at_us = np.ceil((sent_at_us + lateness_us + 2_500 * process) / GROUP_COMMIT_US) * GROUP_COMMIT_US
         arrivals_us = start_us + committed_at_us - 2_500 * process + DELIVERY_US
         self._queues[process].append([np.maximum.accumulate(arrivals_us), messages])
 
