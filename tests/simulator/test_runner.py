@@ -84,7 +84,8 @@ async def test_record_matches_what_the_server_received(tmp_path):
         summary = record.summary
         assert summary.acknowledged_reading_count + summary.rejected_reading_count == summary.offered_reading_count
 
-    # A reboot, and nothing else, leaves a gap between the intervals that a gateway claims.
+    # A reboot, and nothing else, leaves a gap between the intervals that a gateway claims. A wrong clock claims none.
+    mistimed = simulation.system.sensors.gateway_id[simulation.tables.gateways["clock_offset_us"] != 0].astype(str)
     rebooted = simulation.system.sensors.gateway_id[simulation.get_offline_periods()["gateway_index"]].astype(str)
     for gateway_id in {hello.gateway_id for hello, _ in sink.batches}:
         batches = [batch for hello, batch in sink.batches if hello.gateway_id == gateway_id]
@@ -92,7 +93,8 @@ async def test_record_matches_what_the_server_received(tmp_path):
             {batch.reported_from_us for batch in batches},
             {batch.reported_until_us for batch in batches},
         )
-        assert len(starts_us - ends_us) == 1 + (gateway_id in rebooted)
+        assert (ends_us == {0}) == (gateway_id in mistimed)
+        assert len(starts_us - ends_us) == (0 if gateway_id in mistimed else 1 + (gateway_id in rebooted))
 
 
 async def test_backlog_is_accounted_for_also_from_noncompliant_gateways():
