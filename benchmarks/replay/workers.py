@@ -31,7 +31,7 @@ class WorkerGroup:
 
     @property
     def unfounded_count(self):
-        return sum(self.get_area(area).unfounded_count for area in range(len(self.area_worker)))
+        return sum(self.get_area(area).final_checks.unfounded_count for area in range(len(self.area_worker)))
 
     async def run_attempt(self, as_of_us, frames):
         exchanges = create_memory_exchanges(len(self._active))

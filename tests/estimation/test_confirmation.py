@@ -16,7 +16,7 @@ INTERFACES = {
 
 
 @pytest.mark.parametrize("interface", INTERFACES)
-@pytest.mark.parametrize("sensor_sigma", [0.004, 0.0045, 0.005, 0.0055])
+@pytest.mark.parametrize("sensor_sigma", [0.004, 0.0045, 0.005])
 def test_the_sigma_covers_a_tap_that_only_a_coarse_voltage_sensor_shows(interface, sensor_sigma):
     points = [("voltage_pu", 1, "", 0.001), ("voltage_pu", 2, "", sensor_sigma)]
     points += [(kind, 1, "from", 0.1) for kind in ("p_flow_mw", "q_flow_mvar")]

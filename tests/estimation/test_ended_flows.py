@@ -197,7 +197,7 @@ def assert_deenergization_keeps_unmetered_branch_doubted(area_count, delay_s=8, 
     assert not timeline.list_errors(timeline.time_s, state)
 
 
-@pytest.mark.parametrize(("area_count", "delay_s"), [(1, 8), (1, 2), (10, 8)])
+@pytest.mark.parametrize(("area_count", "delay_s"), [(1, 8), (1, 2), (10, 8), (10, 2)])
 @pytest.mark.parametrize("has_failover", [False, True])
 def test_deenergization_ends_no_doubt_about_an_unmetered_branch(area_count, delay_s, has_failover):
     assert_deenergization_keeps_unmetered_branch_doubted(area_count, delay_s, has_failover)

@@ -30,7 +30,7 @@ def test_a_doubted_report_that_has_expired_is_not_observed_when_a_neighbours_flo
         assert breaker["evidence"] == Evidence.EXPIRED
         assert breaker["label"] != Label.OBSERVED
     assert breaker[["position", "reason"]].item() == (Position.CLOSED, Reason.INFERRED_FROM_FLOWS)
-    assert [timeline.estimator.get_area(area).unfounded_count for area in range(3)] == [0, 0, 0]
+    assert [timeline.estimator.get_area(area).final_checks.unfounded_count for area in range(3)] == [0, 0, 0]
 
 
 def label_everything_observed(state):

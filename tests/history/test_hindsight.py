@@ -82,10 +82,10 @@ def test_a_brief_opening_needs_a_measured_flow_and_an_undisputed_report(
 @pytest.mark.parametrize("is_contradicted", [False, True])
 def test_a_bus_is_not_de_energized_if_a_later_version_contradicts_it(small_system, states, is_contradicted):
     past, versions, bus = states
-    past.energized[bus] = (0, Label.OBSERVED, Reason.DE_ENERGIZED)
+    past.energized[bus] = (0, Label.OBSERVED, Reason.DE_ENERGIZED, 0, 0)
     past.buses[bus] = (0.0, 0.0, Label.OBSERVED, Reason.DE_ENERGIZED, 0)
     if is_contradicted:
-        versions[3].energized[bus] = (0, Label.UNKNOWN, Reason.CONTRADICTED)
+        versions[3].energized[bus] = (0, Label.UNKNOWN, Reason.CONTRADICTED, 0, 0)
     check_state(small_system, past, versions)
     assert (
         past.energized["label"][bus]

@@ -3,14 +3,8 @@
 import pytest
 
 from gridtwin.model.state import Label
-from tests.estimation.test_ended_flows import assert_deenergization_keeps_unmetered_branch_doubted
 from tests.estimation.test_reported_outages import create_deadband_timeline
 from tests.estimation.timeline import END_BUSES, LOADS
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="X57: a blackout within 5 s ends the doubt about a tie")
-def test_prompt_deenergization_ends_no_doubt_about_an_unmetered_tie():
-    assert_deenergization_keeps_unmetered_branch_doubted(area_count=10, delay_s=2)
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=False, reason="X58: a load transfer is taken for a hidden opening")

@@ -51,7 +51,7 @@ def create_correct_sample(simulation, offset_s):
     ):
         table["value"], table["sigma"] = value, sigma
         table["label"] = np.where(np.isnan(value), Label.UNKNOWN, np.where(is_observed, Label.OBSERVED, Label.INFERRED))
-    state.energized[:] = (1, Label.INFERRED, Reason.DETERMINED)
+    state.energized[:] = (1, Label.INFERRED, Reason.DETERMINED, 0, 0)
     breakers = state.breakers
     breakers["position"] = breakers["last_report_position"] = truth.breaker_positions * observable.breakers
     breakers["label"], breakers["evidence_age_us"] = Label.OBSERVED * observable.breakers, 100_000

@@ -71,16 +71,13 @@ from gridtwin.estimation.parameters import (
     WITHDRAWAL_SIGMAS,
 )
 from gridtwin.estimation.publication import deadbands, relaxation
-from gridtwin.estimation.publication.cells import create_cell_index
-from gridtwin.estimation.publication.confirmation import ConfirmationHistory, cover_own_readings
-from gridtwin.estimation.publication.label_rules import enforce_label_rules
+from gridtwin.estimation.publication.final_checks import FinalChecks
 from gridtwin.estimation.publication.settings import SettingLabeller
 from gridtwin.estimation.publication.states import StateBuilder
 from gridtwin.estimation.rounds import Change, Round
 from gridtwin.estimation.solver import convergence, critical, products, roots, sparse, starts
 from gridtwin.estimation.solver.structure_cache import RETAINED_STRUCTURE_COUNT, StructureCache
 from gridtwin.estimation.solver.variances import Variances
-from gridtwin.model.catalog import list_element_keys
 from gridtwin.model.frame import NO_AGE_US, Frame
 from gridtwin.model.gateways import MAX_LATENESS_US
 from gridtwin.model.sensors import MAX_READING_AGE_US
@@ -126,12 +123,7 @@ class Area:
         gateways = slice(partition.gateway_start[area], partition.gateway_start[area + 1] + 1)
         self._gateway_sensor_start = np.array(system.gateway_sensor_start[gateways], np.int32)
         self._states = StateBuilder(system, builder, area, self.tables, self._quantity_map)
-        far_slots = self.tables.ends["tie_slot"][1::2][: self._states.row_counts[1]]
-        self._cells = create_cell_index(system, range(area, area + 1), builder.max_reading_age_us, far_slots)
-        self._bus_keys = list_element_keys(system, "bus", slice(*partition.bus_start[area : area + 2]))
-        self._branch_keys = list_element_keys(system, "branch", slice(*partition.branch_start[area : area + 2]))
-        self.unfounded_count = 0
-        """The values that the final check has ever withheld. Each is a fault of an earlier stage."""
+        self.final_checks = FinalChecks(system, area, self.tables, builder.max_reading_age_us)
         self._backups = BackupGateways(system, area, self.tables, self._quantity_map)
         self._deadbands = deadbands.compute_deadbands(system, *builder.get_analog_sensors(area), self._quantity_map)
         self._external_deadband = deadbands.compute_external_deadband(system, np.unique(self._far_areas).tolist())
@@ -144,7 +136,7 @@ class Area:
 
     def _clear_history(self) -> None:
         self._states.clear_history()
-        self._confirmation = ConfirmationHistory(self._cells, self._bus_keys, self._branch_keys)
+        self.final_checks.clear_history()
         self._settings.reset()
         self._backups.reset()
         self._is_pristine = True
@@ -221,8 +213,7 @@ class Area:
         self._is_pristine = False
         self.load_checkpoint(checkpoint)
         self._states.adopt_flush_intervals(read_section(checkpoint, Section.FLUSH_INTERVALS))
-        doubts = read_section(checkpoint, Section.UNCONFIRMED_VALUES)
-        self._confirmation.adopt_history(state, doubts, 0 if self._adopted is None else self._adopted[1])
+        self.final_checks.adopt_values(state, checkpoint, 0 if self._adopted is None else self._adopted[1])
         if state is not None:
             self.load_start(state)
             self._is_cold = self._is_flat
@@ -235,7 +226,7 @@ class Area:
     def create_checkpoint(self) -> bytes:
         return (
             self._checkpoints.encode_checkpoint(self._history, self._loaded_at_us)
-            + encode_section(Section.UNCONFIRMED_VALUES, self._confirmation.encode_doubts())
+            + self.final_checks.encode_sections()
             + encode_section(Section.FLUSH_INTERVALS, self._states.encode_flush_intervals())
         )
 
@@ -243,6 +234,7 @@ class Area:
         """`checkpoint` may be empty. `keys` are for an area of an excerpt."""
         if checkpoint:
             self._adopted = None, self._checkpoints.load_checkpoint(self._history, checkpoint, keys)
+            self.final_checks.load_status_doubts(checkpoint, keys and keys.breakers)
             self._reject_rows(np.flatnonzero(self.tables.facts["is_transformed"]).astype(np.int32))
             suspected_buses = self.explainer.hidden_openings.list_suspected_buses(self._adopted[1])
             if self.tables.branches["plausible"].any() or len(suspected_buses):
@@ -721,7 +713,8 @@ class Area:
         relaxation.exclude_weak_rows(tables)
         self._states.load_fault_kernels()
         self._checkpoints.select_records(self._history, 0)
-        self._confirmation.load_kernels(create_unknown_state(*self._states.row_counts), self._whole_frame.quantities)
+        self.final_checks.widen_sigmas(create_unknown_state(*self._states.row_counts), self._whole_frame, 0, True)
+        self.final_checks.encode_sections()
         deadbands.cover_shared_lag(tables, structure, self._quantity_map, self._deadbands, self._external_deadband)
         islands.exclude_stopped_sources(tables, self.components, np.zeros((0, 2), np.int64), 0)
         self._operations.load_fault_kernels(self._frame.quantities)
@@ -744,12 +737,9 @@ class Area:
         if not self._has_frame:
             return create_unknown_state(*self._states.row_counts)
         state, frame = self._label_estimate(as_of_us, tie_table, is_live, is_grid_silent), self._whole_frame
-        # The final checks. Nothing may change the state after them.
-        self.unfounded_count += enforce_label_rules(self._cells, state, frame.quantities, frame.breakers, tie_table)
-        if self._rejects_bad_data and is_live:
-            self._confirmation.widen_sigmas(state, frame.quantities, as_of_us)
+        self.final_checks.check_labels(state, frame, tie_table, as_of_us)
         if self._rejects_bad_data:
-            cover_own_readings(self._cells, frame.quantities, state.buses, state.branches)
+            self.final_checks.widen_sigmas(state, frame, as_of_us, is_live)
         return state
 
     def _label_estimate(self, as_of_us: int, tie_table: RecordArray, is_live: bool, is_grid_silent: bool) -> State:

@@ -52,8 +52,18 @@ _BREAKER_DTYPE = np.dtype(
     [("key", "<i8"), ("changed_at_us", "<i8"), ("position", "u1"), *_END_FIELDS, *_CONCLUSION_FIELDS]
 )
 """A breaker without a record has long reported the model's position, and nothing doubts that."""
-_MAY_ISOLATE_DEAD_BUS = -1
-"""The `refuted_at_us` that encodes `may_isolate_dead_bus`. Such an end reports no opening that could be refuted."""
+_SETTLED_DOUBT = -1
+"""The `refuted_at_us` with which release 0.4.0 stored a settled doubt about a closed report."""
+STATUS_DOUBT_DTYPE = np.dtype(
+    [
+        ("key", "<i8"),
+        ("since_us", "<i8"),  # Of the first version with the doubt.
+        ("until_us", "<i8"),  # Of the latest.
+        ("position", "u1"),  # The doubted report; 0 without a doubt.
+        ("is_settled", "?"),
+    ]
+)
+"""See `publication.status_latch`."""
 _BUS_DTYPE = np.dtype([("key", "<i8"), ("dead_until_us", "<i8"), ("restored_at_us", "<i8"), ("had_slack", "?")])
 """For a bus that was just restored, or that has an angle sensor and no path to a slack bus."""
 _FACT_FIELDS = [
@@ -84,6 +94,7 @@ class Section(IntEnum):
     """`confirmation.DOUBT_DTYPE`."""
     FLUSH_INTERVALS = 2
     """`states.FLUSH_INTERVAL_DTYPE`."""
+    STATUS_DOUBTS = 3
 
 
 def encode_section(section: Section, payload: bytes) -> bytes:
@@ -102,6 +113,15 @@ def read_section(checkpoint: bytes, section: Section) -> bytes:
             return checkpoint[offset : offset + size]
         offset += size + -size % 8
     return b""
+
+
+def read_status_doubts(checkpoint: bytes) -> RecordArray:
+    """Return STATUS_DOUBT_DTYPE, also for a checkpoint of release 0.4.0."""
+    start, stop = _find_offsets(checkpoint)[:2]
+    breakers = np.frombuffer(checkpoint[start:stop], _BREAKER_DTYPE)
+    doubts = _create_records(STATUS_DOUBT_DTYPE, breakers["key"][breakers["refuted_at_us"] == _SETTLED_DOUBT])
+    doubts["position"], doubts["is_settled"] = CLOSED, True
+    return np.concatenate([doubts, np.frombuffer(read_section(checkpoint, Section.STATUS_DOUBTS), STATUS_DOUBT_DTYPE)])
 
 
 def _find_offsets(checkpoint: bytes) -> list[int]:
@@ -168,7 +188,6 @@ def _select_records(
         is_default &= end.has_been_closed == (is_closed[index] and has_report) and not end.is_inferred_open
         is_default &= not (end.is_doubted or end.is_refuted or end.may_be_cut or past.changed_at_us > 0)
         is_default &= tables.branches[ends[index] // 2].plausible == 0 or end.report == UNREPORTED
-        is_default &= not end.may_isolate_dead_bus
         rows[count] = index
         count += not is_default or as_of_us - end.confirmed_at_us < STEP_MEMORY_US
     breaker_count = count
@@ -233,8 +252,6 @@ class CheckpointCodec:
             records = _create_records(_BREAKER_DTYPE, keys.breakers[rows], operations.breakers[rows], tables.ends[ends])
             records["plausible"] = tables.branches["plausible"][ends // 2]
             records["assumed_far_report"] = tables.ends["assumed_report"][ends ^ 1]
-            is_isolating = tables.ends["may_isolate_dead_bus"][ends] & (records["refuted_at_us"] == 0)
-            records["refuted_at_us"][is_isolating] = _MAY_ISOLATE_DEAD_BUS
             parts[0] = records.tobytes()
         has_slack = tables.buses["had_slack"][: tables.own_count]
         rates = tables.buses["island_rate"][: tables.own_count][
@@ -277,8 +294,7 @@ class CheckpointCodec:
         rows, records = _find_records(breakers, keys.breakers)
         _copy_fields(operations.breakers, rows, records)
         _copy_fields(tables.ends, self._breaker_ends[rows], records)
-        ends = self._breaker_ends[rows[records["refuted_at_us"] == _MAY_ISOLATE_DEAD_BUS]]
-        tables.ends["may_isolate_dead_bus"][ends], tables.ends["refuted_at_us"][ends] = True, 0
+        np.maximum(tables.ends["refuted_at_us"], 0, out=tables.ends["refuted_at_us"])  # Without _SETTLED_DOUBT.
         tables.branches["plausible"][self._breaker_ends[rows] // 2] = records["plausible"]
         tables.ends["assumed_report"][self._breaker_ends[rows] ^ 1] = records["assumed_far_report"]
         # An unchanged report must not look like an operation.

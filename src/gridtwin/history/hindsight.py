@@ -64,16 +64,24 @@ def widen_unconfirmed_values(
     _withhold_positions(system, past, versions, is_branch_exempt)
     _withhold_energization(end_buses, past, versions, is_exempt)
     is_bus_cell = ~is_exempt[:, None] & (np.arange(len(BUS_COLUMNS)) != ANGLE_COLUMN)
-    is_bus_cell &= ~(_is_checked(past.buses) & is_consistent[:, None])
-    is_checked = _is_checked(past.branches)
+    is_bus_cell &= ~(_find_checked_cells(past, versions, "buses") & is_consistent[:, None])
+    is_checked = _find_checked_cells(past, versions, "branches")
     is_checked[:, 4:] = is_checked[:, :4].all(axis=1, keepdims=True)  # The loading follows from the flows.
     is_branch_cell = ~is_branch_exempt[:, None] & ~(is_checked & is_consistent[end_buses].all(axis=1, keepdims=True))
     _widen_sigmas(past, versions, "buses", is_bus_cell, is_obsolete)
     _widen_sigmas(past, versions, "branches", is_branch_cell, is_branch_obsolete)
 
 
-def _is_checked(cells: RecordArray) -> BoolArray:
-    return np.asarray((cells["label"] == Label.OBSERVED) & (cells["flags"] & ValueFlag.CRITICAL.value == 0))
+def _find_checked_cells(past: State, versions: Surroundings, name: str) -> BoolArray:
+    """Return the values that several readings check, except those partway through a step, which may mix both sides."""
+    cells = getattr(past, name)
+    is_checked = (cells["label"] == Label.OBSERVED) & (cells["flags"] & ValueFlag.CRITICAL.value == 0)
+    if versions.earlier and versions.later:
+        before, after = (
+            getattr(side[0], name)["value"] - cells["value"] for side in (versions.earlier, versions.later)
+        )
+        is_checked &= ~((before * after < 0) & (np.minimum(before**2, after**2) > MARGIN * cells["sigma"] ** 2))
+    return np.asarray(is_checked)
 
 
 def _find_refuted_reports(past: RecordArray, later: RecordArray) -> BoolArray:

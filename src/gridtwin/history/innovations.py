@@ -18,6 +18,7 @@ from gridtwin.model.state import (
     Reason,
     SettingKind,
     State,
+    ValueFlag,
     concatenate_records,
     concatenate_states,
 )
@@ -127,6 +128,7 @@ class Innovations:
         age_us = np.minimum(breakers["evidence_age_us"].astype(np.int64) + elapsed_us, NO_AGE_US)
         breakers["evidence_age_us"] = np.where(breakers["label"] == Label.OBSERVED, reports["evidence_age_us"], age_us)
         breakers["last_report_time_us"], breakers["evidence"] = reports["last_report_time_us"], reports["evidence"]
+        state.energized["evidence_age_us"][state.energized["flags"] != 0] += elapsed_us
         breakers["last_report_position"] = reports["sensor_position"]
         state.branches[self._system.breakers.branch_index[self._is_operated]] = UNKNOWN_CELL
         is_on_bus, lost_cell = (
@@ -205,7 +207,7 @@ class Innovations:
         unfitted = comparison.list_unfitted_readings(self._system, quantities, state)
         is_old = np.isfinite(quantities["value"]) & (quantities["oldest_age_us"] > MAX_READING_AGE_US)
         old_buses = comparison.find_quantity_buses(self._system, np.flatnonzero(is_old).astype(np.int32))
-        is_rejected = state.breakers["flags"] != 0
+        is_rejected = state.breakers["flags"] & (ValueFlag.CONFLICT | ValueFlag.OVERRIDE).value != 0
         return self._is_behind | self._mark_buses(np.r_[unfitted.bus, old_buses, self._breaker_bus[is_rejected]])
 
     @property

@@ -68,7 +68,7 @@ def _label_value(record: Any, value: bool | float | str, sigma: float | None) ->
         sigma=sigma if is_known else None,
         label=cast(LabelName, Label(record["label"]).name.lower()),
         reason=Reason(record["reason"]).name.lower(),
-        flags=get_flag_names(int(record["flags"])) if "flags" in record.dtype.names else [],
+        flags=get_flag_names(int(record["flags"])),
     )
 
 

@@ -43,7 +43,7 @@ class Reason(IntEnum):
 
 class ValueFlag(IntFlag):
     CRITICAL = 1
-    """The value rests on one sensor that no other reading can check."""
+    """The value rests on one sensor that no other reading can check; a position or energization, on one gateway."""
     CONFLICT = 2
     """The reported position contradicts the flows."""
     OVERRIDE = 4
@@ -54,7 +54,10 @@ ANALOG_DTYPE = np.dtype(
 )
 """`value` and `sigma` are NaN exactly where `label` is UNKNOWN."""
 
-ENERGIZED_DTYPE = np.dtype([("value", "u1"), ("label", "u1"), ("reason", "u1")])
+ENERGIZED_DTYPE = np.dtype(
+    [("value", "u1"), ("label", "u1"), ("reason", "u1"), ("flags", "u1"), ("evidence_age_us", "<i4")]
+)
+"""`evidence_age_us` is 0 unless `flags` has CRITICAL."""
 
 BREAKER_DTYPE = np.dtype(
     [

@@ -82,7 +82,9 @@ def quantize_state(
         item = energized[row]
         image[offset + row] = item["value"]
         image[offset + count + row] = item["label"]
-        image[offset + 2 * count + row] = item["reason"]
+        age_steps = (np.int64(item["evidence_age_us"]) + AGE_STEP_US - 1) // AGE_STEP_US
+        # A decoder of release 0.4.0 keeps only the lowest byte.
+        image[offset + 2 * count + row] = np.int64(item["reason"]) + (np.int64(item["flags"]) << 8) + (age_steps << 16)
     offset += ENERGIZED_FIELD_COUNT * count
     count = len(breakers)
     for row in range(count):
@@ -125,7 +127,9 @@ def restore_state(
         item = energized[row]
         item["value"] = image[offset + row]
         item["label"] = image[offset + count + row]
-        item["reason"] = image[offset + 2 * count + row]
+        status = image[offset + 2 * count + row]
+        item["reason"], item["flags"] = status & 255, (status >> 8) & 255
+        item["evidence_age_us"] = min((status >> 16) * AGE_STEP_US, NO_AGE_US)
     offset += ENERGIZED_FIELD_COUNT * count
     count = len(breakers)
     for row in range(count):

@@ -116,7 +116,6 @@ END_DTYPE = np.dtype(
         ("is_override", "?"),  # The report is a crew's.
         ("is_doubted", "?"),  # Its sensor says closed but may be stuck, so `report` is UNREPORTED.
         ("may_be_cut", "?"),  # Likewise, because it lies between live and dead buses.
-        ("may_isolate_dead_bus", "?"),  # An opening here has explained a lasting voltage of 0 beside a live bus.
         ("is_between_flows", "?"),  # Its flow has ended, and later ones on both sides rule out a stopped injection.
         ("cut_evidence", "u1"),  # While it may be cut, a code for what the readings say about its two buses.
         ("has_been_closed", "?"),  # By a report or, without a breaker sensor, in the model.
@@ -138,7 +137,6 @@ END_DTYPE = np.dtype(
         ("opened_at_us", "i8"),  # 0 while it is closed.
         ("refuted_at_us", "i8"),
         ("confirmed_at_us", "i8"),  # When readings last showed it closed after a doubt.
-        ("voltage_conflict_since_us", "i8"),  # Since one of its buses is live and the other reads 0; otherwise 0.
         ("closed_until_us", "i8"),  # When its status last confirmed CLOSED; 0 if that is unknown.
         ("silence_us", "i4"),  # The age of its report if its gateway is silent; otherwise 0.
         ("step_size", "f4"),  # Of the latest step in an injection nearby; 0 without one.

@@ -1,11 +1,12 @@
 """Where a frame has the reading of each published value. The final checks use it, and none of the solver's tables."""
 
+import math
 from typing import NamedTuple
 
 import numpy as np
 
 from gridtwin.arrays import FloatArray, IndexArray, Int64Array, RecordArray
-from gridtwin.estimation.compilation import compile_inline
+from gridtwin.estimation.compilation import compile_entry, compile_inline
 from gridtwin.model.grid import get_end_buses
 from gridtwin.model.sensors import MAX_READING_AGE_US, SETTING_KINDS, SensorKind, compute_max_reading_age_us
 from gridtwin.model.system import System
@@ -15,6 +16,8 @@ CELLS_PER_ELEMENT = 4
 VOLTAGE_COLUMN, ANGLE_COLUMN, LOADING_COLUMN = 0, 1, 4
 NO_ROW = -1
 SETTING_KEY_STRIDE = 1 << 32
+HOP_COUNT = 2
+"""Fitted: a value without a reading rests on the readings within this distance."""
 
 
 class CellIndex(NamedTuple):
@@ -104,3 +107,21 @@ def get_cell(buses: RecordArray, branches: RecordArray, cell: int) -> RecordArra
     element, column = cell // CELLS_PER_ELEMENT, cell % CELLS_PER_ELEMENT
     record: RecordArray = buses[element, column] if element < len(buses) else branches[element - len(buses), column]
     return record
+
+
+@compile_entry
+def find_oldest_ages(index: CellIndex, quantities: RecordArray, ages_us: IndexArray) -> None:
+    """Write to `ages_us[hop_count]` the age of the oldest reading within `hop_count` branches of each bus."""
+    for bus in range(ages_us.shape[1]):
+        ages_us[0, bus] = 0
+    for row in range(len(index.row_buses)):
+        bus = index.row_buses[row]
+        if bus != NO_ROW and math.isfinite(quantities[row].value):
+            ages_us[0, bus] = max(ages_us[0, bus], quantities[row].oldest_age_us)
+    for hop in range(HOP_COUNT):
+        for bus in range(ages_us.shape[1]):
+            ages_us[hop + 1, bus] = ages_us[hop, bus]
+        for branch in range(len(index.end_buses)):
+            for side in range(2):
+                bus, far_bus = index.end_buses[branch, side], index.end_buses[branch, 1 - side]
+                ages_us[hop + 1, bus] = max(ages_us[hop + 1, bus], ages_us[hop, far_bus])

@@ -16,7 +16,7 @@ import math
 import numpy as np
 
 from gridtwin.arrays import IndexArray, Int64Array, RecordArray
-from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline
+from gridtwin.estimation.compilation import compile_entry, compile_inline
 from gridtwin.estimation.publication.cells import (
     ANGLE_COLUMN,
     CELLS_PER_ELEMENT,
@@ -40,8 +40,6 @@ CHANGE_SIGMAS = 4.0
 """Derived: noise seldom moves an estimate further. In the smallest recent sigma, because a doubt hides no change."""
 NOISE_GROWTH_PER_S = 0.05
 """Fitted: the relative rate at which that smallest sigma rises."""
-HOP_COUNT = 2
-"""Fitted: a value without a reading rests on the readings within this distance."""
 HELD_SIGMA_SHARE = 0.25
 """Fitted: of the largest sigma that was published with the present readings."""
 OLD_READING_SHARE = 0.05
@@ -104,24 +102,6 @@ def cover_own_readings(index: CellIndex, quantities: RecordArray, buses: RecordA
             _raise_sigma(index, buses, branches, cell, OLD_READING_SHARE * abs(float(target["value"])))
 
 
-@compile_helper
-def _find_oldest_ages(index: CellIndex, quantities: RecordArray, ages_us: IndexArray) -> None:
-    """Write to `ages_us[hop_count]` the age of the oldest reading within `hop_count` branches of each bus."""
-    for bus in range(ages_us.shape[1]):
-        ages_us[0, bus] = 0
-    for row in range(len(index.row_buses)):
-        bus = index.row_buses[row]
-        if bus != NO_ROW and math.isfinite(quantities[row].value):
-            ages_us[0, bus] = max(ages_us[0, bus], quantities[row].oldest_age_us)
-    for hop in range(HOP_COUNT):
-        for bus in range(ages_us.shape[1]):
-            ages_us[hop + 1, bus] = ages_us[hop, bus]
-        for branch in range(len(index.end_buses)):
-            for side in range(2):
-                bus, far_bus = index.end_buses[branch, side], index.end_buses[branch, 1 - side]
-                ages_us[hop + 1, bus] = max(ages_us[hop + 1, bus], ages_us[hop, far_bus])
-
-
 @compile_inline
 def _update_history(past: RecordArray, value: float, sigma: float, read_at_us: int, as_of_us: int) -> None:
     """`read_at_us` is the time of the oldest reading on which the known `value` rests."""
@@ -153,7 +133,6 @@ def _cover_history(
     noise_growth: float,
 ) -> None:
     buses, branches = state
-    _find_oldest_ages(index, quantities, ages_us)
     for cell in range(len(history)):
         target, past, element = get_cell(buses, branches, cell), history[cell], cell // CELLS_PER_ELEMENT
         past.noise_sigma *= noise_growth
@@ -163,10 +142,10 @@ def _cover_history(
         if row != NO_ROW:
             age_us = quantities[row].oldest_age_us
         elif cell < buses.size:
-            age_us = ages_us[HOP_COUNT, element]
+            age_us = ages_us[element]
         else:
             first, second = index.end_buses[element - len(buses), 0], index.end_buses[element - len(buses), 1]
-            age_us = max(ages_us[HOP_COUNT, first], ages_us[HOP_COUNT, second])
+            age_us = max(ages_us[first], ages_us[second])
         value = float(target["value"])
         _update_history(past, value, float(target["sigma"]), as_of_us - age_us, as_of_us)
         _raise_sigma(index, buses, branches, cell, _compute_min_sigma(past, value))
@@ -196,24 +175,21 @@ class ConfirmationHistory:
     def __init__(self, index: CellIndex, bus_keys: Int64Array, branch_keys: Int64Array) -> None:
         self._index, self._bus_count = index, len(bus_keys)
         self._keys = np.concatenate([bus_keys, branch_keys]).astype(np.int64)
-        self._ages_us = np.zeros((HOP_COUNT + 1, len(bus_keys)), np.int32)
         self._history = np.zeros(len(index.cell_rows), _HISTORY_DTYPE)
         self._history["confirmed_value"] = self._history["latest_value"] = np.nan
         self._history["noise_sigma"], self._as_of_us = np.inf, 0
 
-    def widen_sigmas(self, state: State, quantities: RecordArray, as_of_us: int) -> None:
-        """Add a live version's `state` to the history, and change it in place. `quantities` are its frame's."""
+    def widen_sigmas(self, state: State, quantities: RecordArray, oldest_ages_us: IndexArray, as_of_us: int) -> None:
+        """Add a live version's `state` to the history, and change it in place.
+
+        `quantities` are its frame's, and `oldest_ages_us` are of the readings near each bus.
+        """
         elapsed_us, self._as_of_us = as_of_us - self._as_of_us, as_of_us
         for name in ("changed_at_us", "held_at_us") if elapsed_us < 0 else ():  # The cluster's clock was corrected.
             np.minimum(self._history[name], as_of_us, out=self._history[name])
         growth = 1 + NOISE_GROWTH_PER_S * 1e-6 * min(max(elapsed_us, 0), MAX_READING_AGE_US)
         tables = state.buses, state.branches
-        _cover_history(self._index, quantities, tables, self._history, self._ages_us, as_of_us, growth)
-
-    def load_kernels(self, unknown_state: State, quantities: RecordArray) -> None:
-        self.widen_sigmas(unknown_state, quantities, 0)
-        cover_own_readings(self._index, quantities, unknown_state.buses, unknown_state.branches)
-        self.encode_doubts()
+        _cover_history(self._index, quantities, tables, self._history, oldest_ages_us, as_of_us, growth)
 
     def encode_doubts(self) -> bytes:
         doubts = np.empty(len(self._history), DOUBT_DTYPE)

@@ -19,15 +19,16 @@ from gridtwin.estimation.publication.cells import (
     VOLTAGE_COLUMN,
     CellIndex,
 )
-from gridtwin.model.frame import NO_AGE_US, Evidence
+from gridtwin.model.frame import NO_AGE_US, Evidence, QuantityFlag
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position
-from gridtwin.model.state import Label, Reason, State
+from gridtwin.model.state import Label, Reason, State, ValueFlag
 
 _UNKNOWN, _OBSERVED = int(Label.UNKNOWN), int(Label.OBSERVED)
 _NO_EVIDENCE, _NOT_CONVERGED = int(Reason.NO_EVIDENCE), int(Reason.NOT_CONVERGED)
 _OVERRIDE, _BREAKER_OPEN = int(Reason.OVERRIDE), int(Reason.BREAKER_OPEN)
 _FRESH, _OVERRIDE_EVIDENCE = int(Evidence.FRESH), int(Evidence.OVERRIDE)
-_OPEN, _CLOSED = int(Position.OPEN), int(Position.CLOSED)
+_OPEN, _CLOSED, _CRITICAL = int(Position.OPEN), int(Position.CLOSED), int(ValueFlag.CRITICAL)
+_DISPUTED = int(QuantityFlag.DISPUTED)
 _NO_TIES = np.zeros(0, TIE_END_DTYPE)
 
 
@@ -45,9 +46,19 @@ def withhold_position(breaker: RecordArray, reason: int) -> None:
 
 
 @compile_inline
+def withhold_open_flows(branch: RecordArray, reason: int) -> None:
+    """Withhold the flows of a row of `State.branches` that are zero only because a breaker is open."""
+    for column in range(CELLS_PER_ELEMENT):
+        if branch[column].reason == _BREAKER_OPEN:
+            withhold_value(branch[column], reason)
+
+
+@compile_inline
 def _has_reading(index: CellIndex, quantities: RecordArray, row: int) -> bool:
     if row == NO_ROW:
         return False
+    if quantities[row].flags & _DISPUTED:  # In a burst of noise, the last clean reading counts until it expires.
+        return True
     return bool(math.isfinite(quantities[row].value) and quantities[row].newest_age_us <= index.max_ages_us[row])
 
 
@@ -89,11 +100,10 @@ def _check_labels(
         breaker, branch = breakers[row], index.breaker_branches[row]
         if breaker.label == _UNKNOWN:
             count += breaker.position != 0
-            breaker.position = 0
+            breaker.position, breaker.flags = 0, breaker.flags & ~_CRITICAL
         elif not _is_position_founded(breaker, reports[row], index.max_age_us):
-            for column in range(CELLS_PER_ELEMENT * (breaker.position == _OPEN and branch != NO_ROW)):
-                if branches[branch, column].reason == _BREAKER_OPEN:
-                    withhold_value(branches[branch, column], _NO_EVIDENCE)
+            if breaker.position == _OPEN and branch != NO_ROW:
+                withhold_open_flows(branches[branch], _NO_EVIDENCE)
             withhold_position(breaker, _NO_EVIDENCE)
             count += 1
     for bus in range(len(buses)):
@@ -103,6 +113,8 @@ def _check_labels(
             if column == VOLTAGE_COLUMN and energized[bus].label == _OBSERVED and not has_reading:
                 energized[bus].value, energized[bus].label, energized[bus].reason = 0, _UNKNOWN, _NO_EVIDENCE
                 count += 1
+        if energized[bus].label == _UNKNOWN:
+            energized[bus].flags = energized[bus].evidence_age_us = 0
     for branch in range(len(branches)):
         loading, first_cell = branches[branch, LOADING_COLUMN], CELLS_PER_ELEMENT * (len(buses) + branch)
         count += _check_value(loading, False)

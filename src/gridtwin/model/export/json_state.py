@@ -95,6 +95,7 @@ class JsonEncoder:
             *(b',"area":', _encode_numbers(rows.area)),
             *_encode_analog_columns(BUS_COLUMNS, state.buses, rows),
             *(b',"energized":{"value":', _encode_choices([False, True], energized["value"], energized["label"])),
+            _encode_critical_ages(energized),
             _encode_labels(energized),
             b"}",
         ]
@@ -185,11 +186,17 @@ def _encode_times(time_us: Int64Array) -> list[bytes]:
     return _encode_choices(np.datetime_as_string(distinct.view("M8[us]"), timezone="UTC").tolist(), index, time_us)
 
 
+def _encode_critical_ages(energized: RecordArray) -> list[bytes]:
+    fragments, rows = [b""] * len(energized), np.flatnonzero(energized["flags"])
+    for row, age_ms in zip(rows.tolist(), _encode_numbers(energized["evidence_age_us"][rows] / 1000), strict=False):
+        fragments[row] = b',"evidence_age_ms":' + age_ms
+    return fragments
+
+
 def _encode_labels(cells: RecordArray) -> list[bytes]:
     """Encode the members that end a value's object: label, reason and, if any is set, flags."""
     code = cells["reason"].astype(np.int64) * len(_LABELS) + cells["label"]
-    if "flags" in (cells.dtype.names or ()):
-        code += cells["flags"].astype(np.int64) * len(_REASONS) * len(_LABELS)
+    code += cells["flags"].astype(np.int64) * len(_REASONS) * len(_LABELS)
     fragments = np.empty(code.max() + 1, object)
     for used_code in np.flatnonzero(np.bincount(code)).tolist():
         flags, remainder = divmod(used_code, len(_REASONS) * len(_LABELS))

@@ -29,6 +29,8 @@ _VALUE_ELEMENT_TYPES = ("bus", "branch", "breaker")
 _ELEMENT_TYPES = (*_VALUE_ELEMENT_TYPES, "shunt", "generator")
 _VALUE_NAMES = (*BUS_COLUMNS, "energized", *BRANCH_COLUMNS, "position")
 _QUANTITIES = (*_VALUE_NAMES, *get_names(SettingKind))
+_LAST_FIXED_REASON = int(Reason.OVERRIDE)
+"""The dictionary of reasons has later ones only if the state uses them, so that older states keep their bytes (P8)."""
 _TEXT_VALUES = ("false", "true", *get_names(Position))
 
 
@@ -36,6 +38,7 @@ def create_table(system: System, state: State, areas: Sequence[int] | None, vers
     """Return the values of `state`, the concatenated states of `areas` (None for all), with the elements in order."""
     buses, branches, breakers = select_elements(system, state, areas)
     energized, positions = state.energized[buses.state_index, None], state.breakers[breakers.state_index, None]
+    energized["evidence_age_us"][energized["flags"] == 0] = NO_AGE_US
     settings = select_settings(system, state, areas)
     bus_cells = state.buses.take(buses.state_index, axis=0)
     branch_cells = state.branches.take(branches.state_index, axis=0)
@@ -80,7 +83,7 @@ def create_table(system: System, state: State, areas: Sequence[int] | None, vers
     is_text = is_position | (quantity == _QUANTITIES.index("energized"))
     value = gather_field("value", np.nan)
     text_index = gather_field("", 0, ["", "value", "", "position", ""]) + 2 * is_position
-    flags = gather_field("flags", 0)
+    flags, reason = gather_field("flags", 0), gather_field("reason", 0)
     row_count, has_settings = len(label), len(settings.area) > 0
     columns = {
         "version": pa.array(np.full(row_count, version, np.int64)),
@@ -96,7 +99,7 @@ def create_table(system: System, state: State, areas: Sequence[int] | None, vers
         "text_value": _create_dictionary(_TEXT_VALUES, text_index, is_unknown | ~is_text),
         "sigma": pa.array(round_sigmas(gather_field("sigma", np.nan)), mask=is_unknown | is_text),
         "label": _create_dictionary(get_names(Label), label),
-        "reason": _create_dictionary(get_names(Reason), gather_field("reason", 0)),
+        "reason": _create_dictionary(get_names(Reason)[: 1 + reason.max(initial=_LAST_FIXED_REASON)], reason),
         "flags": _create_dictionary(
             [" ".join(get_flag_names(bits)) for bits in range(flags.max(initial=0) + 1)], flags
         ),

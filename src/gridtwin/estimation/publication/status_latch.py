@@ -1,0 +1,118 @@
+"""Withholds a status report that a version has published as contradicted, until there is a reason to trust it again.
+
+A search forgets its doubt when the readings that raised it are gone, and noise can tip it either way. So unless the
+report changes, two kinds of doubt outlast the estimator's:
+
+- One about an opening, until there are later readings: from a meter of the branch, or all nearby. Scans of different
+  times raise brief doubts about closed breakers too often for that.
+- A *settled* one, which later voltage readings have sustained, while no bus of the branch is known to be live. Nothing
+  tests a position in a dead island.
+
+See journal/final-checks.md.
+"""
+
+import numpy as np
+
+from gridtwin.arrays import IndexArray, Int64Array, RecordArray
+from gridtwin.estimation.checkpoints import STATUS_DOUBT_DTYPE
+from gridtwin.estimation.compilation import compile_entry, compile_helper
+from gridtwin.estimation.measurements.readings import is_significant, is_usable
+from gridtwin.estimation.network.layout import LIVE, OPEN, Tables
+from gridtwin.estimation.parameters import EVENT_SPREAD_US
+from gridtwin.estimation.publication.label_rules import withhold_open_flows, withhold_position
+from gridtwin.model.frame import Evidence
+from gridtwin.model.sensors import MAX_READING_AGE_US
+from gridtwin.model.state import Label, Reason, State, ValueFlag
+from gridtwin.model.tables import find_rows
+
+_UNKNOWN, _OBSERVED, _CONTRADICTED = int(Label.UNKNOWN), int(Label.OBSERVED), int(Reason.CONTRADICTED)
+_CONFLICT, _FRESH = int(ValueFlag.CONFLICT), int(Evidence.FRESH)
+
+
+@compile_helper
+def _is_doubted(tables: Tables, index: int, breaker: RecordArray) -> bool:
+    """Return whether the report of end `index` is contradicted, and not merely in a region that awaits its search."""
+    is_pending = False
+    for bus in (tables.buses[tables.ends[index].bus], tables.buses[tables.ends[index].far_bus]):
+        is_pending |= bus.is_unexplained or bus.is_conflicted or bus.is_unsettled
+    return bool(breaker["flags"] & _CONFLICT != 0 or (breaker["reason"] == _CONTRADICTED and not is_pending))
+
+
+@compile_helper
+def _has_later_voltages(tables: Tables, index: int, max_age_us: int) -> bool:
+    """Return whether the area's buses at the branch of end `index` have voltage readings of at most `max_age_us`."""
+    for bus in (tables.ends[index].bus, tables.ends[index].far_bus):
+        voltage = tables.rows[2 * bus + 1]
+        if bus < tables.own_count and not (voltage.reading_weight > 0 and voltage.age_us <= max_age_us):
+            return False
+    return True
+
+
+@compile_helper
+def _has_later_zero_flow(tables: Tables, index: int, max_age_us: int) -> bool:
+    for end_index in (index, index ^ 1):
+        first_row = 2 * (tables.flow_start + end_index)
+        p, q = tables.rows[first_row], tables.rows[first_row + 1]
+        if is_usable(p) and is_usable(q) and p.age_us < max_age_us and not (is_significant(p) or is_significant(q)):
+            return True
+    return False
+
+
+@compile_entry
+def _apply_latches(
+    tables: Tables,
+    latches: RecordArray,
+    oldest_ages_us: IndexArray,
+    as_of_us: int,
+    breakers: RecordArray,
+    branches: RecordArray,
+) -> int:
+    """Return the number of doubts that remain."""
+    count = 0
+    for index in range(len(tables.ends)):
+        end = tables.ends[index]
+        if end.breaker < 0:
+            continue
+        breaker, latch = breakers[end.breaker], latches[end.breaker]
+        if breaker.evidence == _FRESH and breaker.last_report_position != latch.position:
+            latch.position = 0
+        if breaker.evidence == _FRESH and _is_doubted(tables, index, breaker):
+            if latch.position == 0:
+                latch.position, latch.since_us, latch.is_settled = breaker.last_report_position, as_of_us, False
+            latch.until_us, age_us = as_of_us, as_of_us - latch.since_us
+            latch.is_settled |= age_us > MAX_READING_AGE_US or _has_later_voltages(
+                tables, index, age_us - EVENT_SPREAD_US
+            )
+        elif latch.position != 0 and breaker.position == latch.position:
+            latch.until_us = min(latch.until_us, as_of_us)  # The cluster's clock may have been corrected.
+            is_live = LIVE in (tables.buses[end.bus].energization, tables.buses[end.far_bus].energization)
+            is_retested = latch.position != OPEN or oldest_ages_us[end.bus] < as_of_us - latch.until_us
+            is_retested |= _has_later_zero_flow(tables, index, as_of_us - latch.until_us)
+            if breaker.label != _OBSERVED or (is_retested and (is_live or not latch.is_settled)):
+                latch.position = 0
+            else:
+                withhold_position(breaker, _CONTRADICTED)
+                if latch.position == OPEN and index // 2 < len(branches):
+                    withhold_open_flows(branches[index // 2], _CONTRADICTED)
+        count += latch.position != 0
+    return count
+
+
+class StatusLatches:
+    def __init__(self, breaker_keys: Int64Array) -> None:
+        self._latches, self._doubt_count = np.zeros(len(breaker_keys), STATUS_DOUBT_DTYPE), 0
+        self._latches["key"] = breaker_keys
+
+    def withhold_doubted_reports(self, tables: Tables, state: State, oldest_ages_us: IndexArray, as_of_us: int) -> None:
+        """Record the doubts of `state`, and change it in place. `oldest_ages_us` are of the readings near each bus."""
+        self._doubt_count = _apply_latches(
+            tables, self._latches, oldest_ages_us, as_of_us, state.breakers, state.branches
+        )
+
+    def encode_doubts(self) -> bytes:
+        return self._latches[self._latches["position"] != 0].tobytes() if self._doubt_count else b""
+
+    def load_doubts(self, doubts: RecordArray, breaker_keys: Int64Array) -> None:
+        """`breaker_keys` are the permanent keys of the rows, which an excerpt's own are not."""
+        rows, is_found = find_rows(breaker_keys, doubts["key"])
+        self._latches[rows[is_found]], self._doubt_count = doubts[is_found], len(doubts)
