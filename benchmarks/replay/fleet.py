@@ -5,7 +5,6 @@ from collections import deque
 
 import numpy as np
 
-from gridtwin.ingest.clocks import MAX_CLOCK_LAG_US
 from gridtwin.model.sensors import Quality
 from gridtwin.protocol import batch
 from gridtwin.simulator.encoding import encode_flushes
@@ -53,7 +52,7 @@ class GatewayFleet:
         interval_us = schedule.flush_interval_us * schedule.flush_periods[gateways]
         epoch_us = self._epochs_us[flushes["has_unset_clock"].astype(int), gateways]
         is_future = epoch_us - start_us > batch.MAX_CLOCK_LEAD_US
-        is_slow = start_us - epoch_us > MAX_CLOCK_LAG_US
+        is_slow = start_us - epoch_us > batch.MAX_CLOCK_LEAD_US
         for is_flagged, quality in ((is_future, Quality.FUTURE), (is_slow, Quality.CLOCK_UNSYNCHRONIZED)):
             for flush in flushes[is_flagged]:
                 readings["quality"][flush["start"] : flush["end"]] |= np.uint8(quality)
