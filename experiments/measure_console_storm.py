@@ -15,18 +15,17 @@ import tempfile
 import time
 from pathlib import Path
 
-import msgspec
 import numpy as np
 import psutil
 
 from experiments.measure_console import measure_main_thread, open_console
+from gridtwin.cli.credentials import RoleName, issue_credential
 from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.initialization import get_profile_path, initialize_cluster
 from gridtwin.cluster.supervisor import Supervisor
 from gridtwin.model.assembly import build_system
 from gridtwin.model.power_flow import solve_power_flow
 from gridtwin.model.times import get_system_time_us
-from gridtwin.runtime.credentials import Principal
 from gridtwin.runtime.launcher import bind_to_parent, get_module_command
 from gridtwin.runtime.profile import load_profile
 from gridtwin.simulator.deployment import get_cluster_settings, get_layout
@@ -109,11 +108,11 @@ def read_render_cpu_time_s():
 
 async def measure(supervisor, start_us, end_us):
     profile = load_profile(get_profile_path(supervisor.config_path, "operator"))
-    sign = supervisor.security.credentials.sign
-    profiles = [
-        msgspec.structs.replace(profile, credential=sign(Principal("viewer", "v" * (index + 1))))
-        for index in range(POLLING_CLIENT_COUNT)
-    ]
+    profiles = []
+    for index in range(POLLING_CLIENT_COUNT):
+        path = get_profile_path(supervisor.config_path, name := f"viewer-{index}")
+        await asyncio.to_thread(issue_credential, supervisor.config_path, name, RoleName.VIEWER, path)
+        profiles.append(load_profile(path))
     samples = {}
     pollers = [asyncio.create_task(poll_alarms(item, samples)) for item in profiles]
     url = f"{profile.get_url(profile.addresses[0])}/#token={profile.credential}"

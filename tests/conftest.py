@@ -15,6 +15,11 @@ def isolate_client_cache(tmp_path_factory):
     os.environ["GRIDTWIN_CLIENT_CACHE"] = str(tmp_path_factory.mktemp("client-cache"))
 
 
+@pytest.fixture(autouse=True, scope="session")
+def isolate_key_directory(tmp_path_factory):
+    os.environ["GRIDTWIN_KEY_DIRECTORY"] = str(tmp_path_factory.mktemp("keys"))
+
+
 @pytest.fixture(scope="session")
 def small_system():
     """A synthetic grid of 120 buses, with 12 gateways in 4 areas."""

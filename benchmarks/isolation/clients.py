@@ -10,17 +10,16 @@ import aiohttp
 import numpy as np
 import uvloop
 
-from gridtwin.cluster.initialization import create_profile, get_profile_path
+from gridtwin.cli.credentials import RoleName, issue_credential
+from gridtwin.cluster.initialization import get_profile_path
 from gridtwin.model.sensors import Quality, SensorKind
 from gridtwin.model.storage import load_system
 from gridtwin.model.times import format_time, get_system_time_us
 from gridtwin.protocol import gateway as wire
 from gridtwin.protocol.batch import MAX_READING_COUNT, READING_DTYPE, Batch, encode_batch
 from gridtwin.runtime.config_file import load_config
-from gridtwin.runtime.credentials import Principal
 from gridtwin.runtime.process import raise_open_file_limit
-from gridtwin.runtime.profile import load_gateway_profiles
-from gridtwin.runtime.security import Security
+from gridtwin.runtime.profile import load_gateway_profiles, load_profile
 
 CONNECTIONS_PER_NODE = 8
 SOCKETS_PER_NODE = 256
@@ -174,8 +173,9 @@ def run_client(config_path, specification, delay_s, duration_s):
     if role == "gateway":
         client = Gateway(system, *load_gateway_profiles(get_profile_path(config_path, "gateways")).popitem())
     else:
-        credential = Security.from_config(config).credentials.sign(Principal(role, "misbehaving"))
-        client = {"viewer": Viewer, "operator": Operator}[role](system, create_profile(config, credential))
+        name = f"misbehaving-{role}"
+        issue_credential(config_path, name, RoleName(role), path := get_profile_path(config_path, name))
+        client = {"viewer": Viewer, "operator": Operator}[role](system, load_profile(path))
 
     async def send_until_timeout():
         await asyncio.sleep(delay_s)  # The burst that each limit permits must not fall into the warm-up.

@@ -84,7 +84,7 @@ async def test_revocation_closes_open_sockets_and_spares_others(cluster):
     viewer = cluster.create_client("viewer")
     async with viewer.subscribe() as revoked, cluster.create_client("operator").subscribe() as valid:
         await asyncio.wait_for(anext(revoked), TIMEOUT_S)
-        await cluster.security.credentials.revoke(cluster.store, "viewer")
+        cluster.issuer.revoke_credentials("viewer")
         with pytest.raises(AuthenticationError):
             await asyncio.wait_for(anext(revoked), TIMEOUT_S)
         with pytest.raises(AuthenticationError, match="revoked"):
@@ -186,7 +186,7 @@ async def test_a_request_whose_body_arrives_after_a_revocation_is_refused(cluste
     async def stream_body():
         yield b" "
         await is_authenticated.wait()
-        await cluster.security.credentials.revoke(cluster.store, "operator")
+        cluster.issuer.revoke_credentials("operator")
         yield json.dumps({"kind": "suppression", "sensor_id": "s", "reason": "late", "duration_s": 60}).encode()
 
     monkeypatch.setattr(application, "_read_body", signal_and_read_body)

@@ -1,4 +1,4 @@
-"""One of a client's addresses belongs to a node with another cluster key."""
+"""One of a client's addresses belongs to a node of another cluster."""
 
 import asyncio
 
@@ -6,14 +6,14 @@ import pytest
 
 from gridtwin.client.operator import OperatorClient
 from gridtwin.errors import AuthenticationError
-from gridtwin.runtime.credentials import CredentialRegistry
 from gridtwin.runtime.profile import ConnectionProfile
 from tests.api.harness import TIMEOUT_S
+from tests.support.credentials import get_administrator_security
 
 
 def create_client(cluster, foreign_indices):
     for index in foreign_indices:
-        cluster.services[index].access.credentials = CredentialRegistry(bytes(32))
+        cluster.services[index].access.credentials = get_administrator_security().credentials
     profile = ConnectionProfile(
         tuple(node.public_address for node in cluster.nodes), cluster.sign(), "", "off_loopback"
     )

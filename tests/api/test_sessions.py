@@ -4,11 +4,12 @@ import asyncio
 
 import pytest
 
-from gridtwin.cluster import key_rotation
+from gridtwin.cluster.rotation import begin_rotation, finish_rotation
 from gridtwin.errors import AuthenticationError
 from gridtwin.metadata.memory import MemoryStore
 from gridtwin.protocol.subscription import CLOSE_UNAUTHENTICATED
-from gridtwin.runtime.credentials import MAX_ENDED_SESSION_COUNT, CredentialRegistry, Principal
+from gridtwin.runtime.credential_records import MAX_ENDED_SESSION_COUNT, CredentialRecords
+from gridtwin.runtime.credentials import Principal
 from gridtwin.runtime.security import Security
 from tests.api.harness import TIMEOUT_S
 
@@ -43,7 +44,7 @@ async def test_sign_out_ends_every_tab_on_every_node_and_no_other_session(cluste
         assert await get_status(cluster, other_browser, node) == 200
     assert (await cluster.request("GET", "/v1/session", role="operator")).status == 200
     restarted = Security.from_config(cluster.config).credentials
-    await restarted.refresh_if_changed(cluster.store)
+    await restarted.records.refresh_if_changed(cluster.store)
     with pytest.raises(AuthenticationError, match="signed out"):
         restarted.authenticate(first_tab["Authorization"].split()[1])
 
@@ -58,31 +59,28 @@ async def test_a_cookie_with_a_persons_own_credential_is_refused(cluster):
     assert await get_status(cluster, {"Cookie": f"{cluster.services[0].access.cookie_name}={cluster.sign()}"}) == 401
 
 
-async def test_no_ended_session_returns_when_the_list_is_full_and_revocation_ends_all():
-    store, registries = MemoryStore(), [CredentialRegistry(b"key") for _ in range(3)]
+async def test_no_ended_session_returns_when_the_list_is_full_and_revocation_ends_all(cluster):
+    store, verifier, nodes = MemoryStore(), cluster.security.credentials, [CredentialRecords() for _ in range(2)]
+    cluster.sign("viewer", "ada")
     sessions = [Principal("viewer", "ada", 0, number) for number in range(1, MAX_ENDED_SESSION_COUNT + 50)]
     for session in sessions[:-1]:
-        registries[session.session_id % 2].end_session(session)
-    await asyncio.gather(*(registry.save_ended_sessions(store) for registry in registries))
-    await registries[2].refresh_if_changed(store)
-    assert [session for session in sessions if not registries[2].is_revoked(session)] == sessions[-1:]
-    assert not registries[2].is_revoked(Principal("viewer", "ada"))
-    await registries[2].revoke(store, "ada")
-    assert registries[2].is_revoked(sessions[-1])
+        nodes[session.session_id % 2].end_session(session)
+    await asyncio.gather(*(records.save_changes(store) for records in nodes))
+    await verifier.records.refresh_if_changed(store)
+    assert [session for session in sessions if not verifier.is_revoked(session)] == sessions[-1:]
+    assert not verifier.is_revoked(Principal("viewer", "ada"))
+    cluster.issuer.revoke_credentials("ada")
+    assert verifier.is_revoked(sessions[-1])
 
 
-async def test_retiring_a_key_ends_the_sessions_that_its_credentials_began(cluster):
-    async def restart_node():
-        await cluster.stop_node(0)
-        cluster.security = Security.from_config(cluster.config)
-        await cluster.start_node(0)
-
-    old_headers, paths = {"Authorization": f"Bearer {cluster.sign('operator')}"}, cluster.security.paths
-    key_rotation.add_key(paths)
-    key_rotation.switch_key(paths)
-    await restart_node()
-    sessions = [(await sign_in(cluster, None, old_headers))[1], (await sign_in(cluster))[1]]
-    assert [await get_status(cluster, headers) for headers in sessions] == [200, 200]
-    key_rotation.retire_key(paths)
-    await restart_node()
-    assert [await get_status(cluster, headers) for headers in sessions] == [401, 200]
+async def test_finishing_a_rotation_ends_the_sessions_that_the_earlier_credentials_began(cluster):
+    old_credential = cluster.sign("operator")
+    registry, credentials = begin_rotation(cluster.security.credentials.registry)
+    cluster.issuer.change_registry(lambda _: registry)
+    new_credential = next(item for item in credentials if item.startswith("gt1.operator."))
+    parents = [{"Authorization": f"Bearer {item}"} for item in (old_credential, new_credential, old_credential)]
+    sessions = [(await sign_in(cluster, None, headers))[1] for headers in parents]
+    await cluster.request("DELETE", "/v1/session", role=None, headers=sessions[2])
+    assert [await get_status(cluster, headers) for headers in sessions] == [200, 200, 401]
+    cluster.issuer.change_registry(finish_rotation)
+    assert [await get_status(cluster, headers) for headers in sessions] == [401, 200, 401]

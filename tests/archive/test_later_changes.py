@@ -5,15 +5,12 @@ import contextlib
 import pytest
 
 from gridtwin.backup.create import BackupRun
-from gridtwin.backup.restore import RestoreOptions, _ShardWriter, restore_cluster
+from gridtwin.backup.restore import _ShardWriter
 from gridtwin.backup.snapshots import Backup
-from gridtwin.cluster.initialization import initialize_cluster
-from gridtwin.cluster.supervisor import Supervisor
 from gridtwin.errors import InvalidInputError
 from gridtwin.log.membership import NodeRecord, update_node_record
 from gridtwin.model.times import get_system_time_us
 from gridtwin.runtime.config import LogConfig, NodeConfig
-from gridtwin.runtime.credentials import REVOCATION_CACHE_NAME, CredentialRegistry, Principal
 from tests.archive.support import NAMES, create_client_context
 from tests.archive.test_loss import (
     accept_loss,
@@ -23,9 +20,7 @@ from tests.archive.test_loss import (
     end_segment,
     list_active_overrides,
 )
-from tests.archive.test_lost_model import LAYOUT
-from tests.cluster.test_commands import run_command
-from tests.log.harness import LogCluster, flip_byte
+from tests.log.harness import LogCluster
 
 
 async def test_a_restore_omits_the_overrides_of_an_accepted_loss_and_keeps_its_readings(tmp_path, peers):
@@ -51,27 +46,6 @@ async def test_a_restore_omits_the_overrides_of_an_accepted_loss_and_keeps_its_r
     async with LogCluster(tmp_path / "restored") as cluster:
         assert await list_active_overrides(cluster, "b0") == [("breaker_position", 3)]
         assert await cluster.read_payloads("b0", None, 0, start_us - 1) == [b"reading"]
-
-
-def test_an_earlier_snapshot_gets_the_revocations_of_the_newest_intact_one(small_system, tmp_path):
-    config_path, location = initialize_cluster(tmp_path / "grid", small_system, LAYOUT), tmp_path / "backup"
-    with Supervisor(config_path) as supervisor:
-        supervisor.wait_until_ready()
-        run_command("backup", config_path, location)
-        for name in ("viewer", "operator"):
-            run_command("credentials", "revoke", config_path, name)
-            run_command("backup", config_path, location)
-
-    def restore_revoked_names(directory):
-        restore_cluster(Backup(str(location), None), directory, RestoreOptions(snapshot_number=1), print)
-        registry = CredentialRegistry(b"key")
-        registry.load_cache(directory / "data" / "api-0" / REVOCATION_CACHE_NAME)
-        return [name for name in ("viewer", "operator", "administrator") if registry.is_revoked(Principal(name, name))]
-
-    assert restore_revoked_names(tmp_path / "intact") == ["viewer", "operator"]
-    for path in location.glob("snapshot*/00000003"):
-        flip_byte(path, 30)
-    assert restore_revoked_names(tmp_path / "damaged") == ["viewer"]
 
 
 async def test_a_backup_refuses_a_configuration_that_lacks_a_shard(tmp_path):

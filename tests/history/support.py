@@ -17,10 +17,10 @@ from gridtwin.model.state import concatenate_states
 from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol.batch import create_batches
 from gridtwin.runtime.config import EstimationConfig, LogConfig
-from gridtwin.runtime.credentials import Principal
 from gridtwin.runtime.profile import load_gateway_profiles, load_profile
 from tests.estimation.support import create_case
 from tests.polling import TIMEOUT_S
+from tests.support.credentials import fetch_credential
 
 SECOND_US = 10**6
 STEP_COUNT = 8
@@ -38,7 +38,7 @@ def create_supervisor(directory, system):
 def create_client(supervisor, name="viewer", node_index=0, timeout_s=TIMEOUT_S):
     """Return a client of one API node. Each `name` has its own rate limit."""
     profile = load_profile(get_profile_path(supervisor.config_path, "viewer"))
-    credential = supervisor.security.credentials.sign(Principal("viewer", name))
+    credential = fetch_credential(supervisor.config_path, "viewer", name)
     return OperatorClient(
         replace(profile, addresses=(profile.addresses[node_index],), credential=credential), timeout_s=timeout_s
     )

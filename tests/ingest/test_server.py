@@ -135,7 +135,7 @@ async def get_sensor_ids(shard, gateway_id):
 
 async def test_revocation_closes_open_connections(shard):
     revoked, other = await shard.connect("gw-a"), await shard.connect("gw-b")
-    await shard.security.credentials.revoke(shard.metadata, "gw-a", is_gateway=True)
+    shard.issuer.revoke_credentials("gw-a", is_gateway=True)
     assert (await revoked.receive()).code == "unauthenticated"
     assert await revoked.receive() is None
     other.writer.write(create_message(1, ["p5"]))

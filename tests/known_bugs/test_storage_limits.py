@@ -1,7 +1,6 @@
 """Open bugs of storage, recovery and keys. Each is in docs/known-issues.md."""
 
 import asyncio
-import contextlib
 import shutil
 from pathlib import Path
 
@@ -10,12 +9,10 @@ import pytest
 from gridtwin.api import renderer
 from gridtwin.client.gateway import GatewayClient
 from gridtwin.client.gateway_translation import Translation
-from gridtwin.client.operator import OperatorClient
-from gridtwin.cluster.host_export import export_host_directory
 from gridtwin.cluster.initialization import get_profile_path, initialize_cluster
 from gridtwin.cluster.layout import Layout
 from gridtwin.cluster.supervisor import Supervisor
-from gridtwin.errors import AuthenticationError, GridtwinError
+from gridtwin.errors import GridtwinError
 from gridtwin.log import archiver
 from gridtwin.log.archiver import RetentionState
 from gridtwin.log.blobs import PutBlob
@@ -25,9 +22,7 @@ from gridtwin.model.times import get_system_time_us, parse_time
 from gridtwin.protocol.gateway import SensorTable
 from gridtwin.runtime.config import EstimationConfig
 from gridtwin.runtime.config_file import load_config
-from gridtwin.runtime.credentials import Principal
 from gridtwin.runtime.profile import load_gateway_profiles
-from gridtwin.runtime.security import Security
 from gridtwin.verification.model_edits import EditedModel
 from tests.archive.support import NAMES, archive_all
 from tests.archive.test_archive import create_cluster
@@ -42,17 +37,6 @@ ESTIMATION = EstimationConfig(version_interval_ms=200.0)
 
 def mark_open_bug(reason, strict=True):
     return pytest.mark.xfail(raises=AssertionError, strict=strict, reason=reason)
-
-
-@mark_open_bug("S31: a node that verifies credentials can sign them")
-def test_a_host_cannot_create_an_administrator(small_system, tmp_path):
-    config_path = initialize_cluster(tmp_path / "grid", small_system, Layout(shard_count=1), hosts=["a", "b", "c"])
-    export_host_directory(config_path, "b", tmp_path / "b")
-    forged = Security.from_config(load_config(tmp_path / "b"), "b").credentials.sign(Principal("administrator", "x"))
-    principal = None
-    with contextlib.suppress(AuthenticationError):
-        principal = Security.from_config(load_config(config_path)).credentials.authenticate(forged)
-    assert principal is None
 
 
 @mark_open_bug("S34: on one machine, all replicas are in one data directory")
@@ -100,15 +84,6 @@ def restored_cluster(small_system, tmp_path_factory):
     with Supervisor(config_path) as supervisor:
         supervisor.wait_until_ready()
         yield get_profile_path(config_path, "viewer"), profile
-
-
-@mark_open_bug("S8: a restore undoes the revocations after its backup")
-async def test_a_revoked_credential_stays_revoked_after_a_restore(restored_cluster):
-    status = None
-    with contextlib.suppress(AuthenticationError):
-        async with OperatorClient(restored_cluster[0], timeout_s=TIMEOUT_S) as client:
-            status = await client.get_status()
-    assert status is None
 
 
 @mark_open_bug("M6: a restored cluster refuses a gateway that was added after its backup")

@@ -6,12 +6,13 @@ import pytest
 
 from gridtwin.client.gateway import GatewayClient
 from gridtwin.errors import AuthenticationError
-from gridtwin.runtime.credentials import Principal
 from gridtwin.runtime.profile import load_profile
+from gridtwin.runtime.secret_paths import REGISTRY_NAME
 from gridtwin.verification.model_edits import EditedModel
 from tests.cluster.test_commands import fetch_url, run_command
 from tests.polling import TIMEOUT_S, wait_until
 from tests.rollout.support import save_model
+from tests.support.credentials import fetch_credential
 
 
 @pytest.fixture(scope="module")
@@ -54,10 +55,10 @@ def test_commands_need_no_access_to_the_data_directory(running_cluster, removed_
 def test_a_worker_refuses_a_revoked_credential_after_a_restart_without_the_metadata_store(running_cluster):
     cluster, worker = running_cluster, running_cluster.config.get_nodes("worker")[0]
     url = f"http://{worker.monitoring_address}/metrics"
-    revoked, valid = (cluster.security.credentials.sign(Principal(role, role)) for role in ("viewer", "operator"))
+    revoked, valid = (fetch_credential(cluster.config_path, role, role) for role in ("viewer", "operator"))
     run_command("credentials", "revoke", cluster.config_path, "viewer")
-    path = cluster.get_log_path(worker.name).with_suffix("") / "revocations.json"
-    wait_until(lambda: path.exists() and '"viewer","generation"' in path.read_text())
+    path = cluster.get_log_path(worker.name).with_suffix("") / REGISTRY_NAME
+    wait_until(lambda: path.read_bytes() == cluster.security.paths.registry.read_bytes())
     cluster.pause_node("metadata-0")
     try:
         cluster.restart_node(worker.name)

@@ -21,13 +21,13 @@ from gridtwin.model.sensors import SensorKind
 from gridtwin.model.times import format_time, get_system_time_us, parse_time
 from gridtwin.rollout.apply import ModelRollout
 from gridtwin.runtime import clock
-from gridtwin.runtime.credentials import Principal
 from gridtwin.runtime.profile import load_profile
 from gridtwin.telemetry.override_writer import TARGET_PREFIX, TargetRecord, _identify_write
 from gridtwin.verification.model_edits import EditedModel
 from tests.history.support import create_supervisor, wait_for_complete_version
 from tests.polling import TIMEOUT_S
 from tests.rollout.support import run_command, save_model
+from tests.support.credentials import fetch_credential
 
 
 @pytest.fixture(scope="module")
@@ -47,7 +47,7 @@ async def cluster(supervisor, small_system, tmp_path):
     breaker_ids = [sensor_id.decode() for sensor_id in system.sensors.id[rows]]
 
     def create_operator(name, node_index):
-        credential = supervisor.security.credentials.sign(Principal("operator", name))
+        credential = fetch_credential(supervisor.config_path, "operator", name)
         addresses = (profile.addresses[node_index],)
         return OperatorClient(replace(profile, addresses=addresses, credential=credential), timeout_s=TIMEOUT_S)
 

@@ -10,7 +10,8 @@ from gridtwin.protocol.operator import API_NODES_HEADER
 from gridtwin.runtime.config import ClusterConfig
 from gridtwin.runtime.credentials import Principal, is_session_credential
 from gridtwin.runtime.profile import ConnectionProfile
-from gridtwin.runtime.security import Security, is_loopback
+from gridtwin.runtime.security import Security
+from gridtwin.runtime.tls_policy import is_loopback
 
 SOCKET_PROTOCOL = "gridtwin"
 SOCKET_CREDENTIAL_PREFIX = "credential."
@@ -22,8 +23,7 @@ CLIENT_KEY = web.RequestKey("client", str)
 class AccessControl:
     def __init__(self, config: ClusterConfig, security: Security) -> None:
         self.credentials = security.credentials
-        # Browsers share cookies between the ports of a host, so each cluster needs its own name.
-        self.cookie_name = "gridtwin-" + hashlib.sha256(b"cookie name" + security.node_token).hexdigest()[:12]
+        self._security = security
         addresses = tuple(node.public_address for node in config.get_nodes("api"))
         profile = ConnectionProfile(addresses, "", tls=config.tls)
         self.api_urls = [profile.get_url(address) for address in addresses]
@@ -32,6 +32,15 @@ class AccessControl:
         for url, address in zip(self.api_urls, addresses, strict=True):
             if is_loopback(address.host):
                 self._origins.add(f"{url.partition(':')[0]}://localhost:{address.port}")
+
+    @property
+    def cookie_name(self) -> str:
+        """Browsers share cookies between the ports of a host, so each cluster needs its own name."""
+        identity = f"{self.credentials.ca_certificate.serial_number} {self.credentials.incarnation_id}".encode()
+        return (
+            "gridtwin-"
+            + hashlib.sha256(b"cookie name" + next(iter(self._security.node_tokens), identity)).hexdigest()[:12]
+        )
 
     def check_origin(self, request: web.Request) -> None:
         """Refuse a request from a page that no API node of this cluster served."""

@@ -21,7 +21,7 @@ class EndSession(msgspec.Struct):
 class Sessions:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
-        self._credentials = context.security.credentials
+        self._records = context.security.credentials.records
         self._peers = [node.rpc_address for node in context.config.get_nodes("api") if node.name != context.node.name]
         context.server.register(EndSession, self._apply_end)
 
@@ -34,12 +34,12 @@ class Sessions:
         """Return once every reachable API node refuses the session; the others learn it from the metadata store."""
         request, context = EndSession(principal), self._context
         self._apply_end(request)
-        saving = asyncio.wait_for(self._credentials.save_ended_sessions(context.metadata), STORE_TIMEOUT_S)
+        saving = asyncio.wait_for(self._records.save_changes(context.metadata), STORE_TIMEOUT_S)
         calls = [context.peers.get(peer).call(request, bool, PEER_TIMEOUT_S) for peer in self._peers]
         store_error, *confirmations = await asyncio.gather(saving, *calls, return_exceptions=True)
         if store_error is not None and not all(result is True for result in confirmations):
             raise UnavailableError("the session has ended on this node, but another API node cannot be told yet", 1.0)
 
     def _apply_end(self, request: EndSession) -> bool:
-        self._credentials.end_session(request.principal)
+        self._records.end_session(request.principal)
         return True

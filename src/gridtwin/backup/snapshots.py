@@ -4,12 +4,13 @@ snapshots/NNNNNNNN   what one run, or one minute of it, has added; numbered from
 snapshot-copies/...  the same again, because every later snapshot depends on it
 files/CHECKSUM       a file of the cluster's directory, an audit file, or the metadata
 file-copies/...      the same again, because a restore needs every one
+registries/NNNNNNNN  the registry of credentials, after each change; numbered from 1
 shard-N/...          segments, as in an archive
 """
 
 import contextlib
 import io
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import msgspec
 import zstandard
@@ -65,20 +66,14 @@ class Backup:
     def __init__(self, location: str, endpoint_url: str | None) -> None:
         self._store = open_object_store(location, endpoint_url)
         self.objects = VerifiedObjects([self._store])
-        self.location = location
+        self.location, self.endpoint_url = location, endpoint_url
 
     def find_last_number(self) -> int:
         """Return 0 if there is no snapshot."""
-        number, step, is_growing = 0, 1, True
-        while True:
-            if self._has_snapshot(number + step):
-                number, step = number + step, 2 * step if is_growing else step
-            elif step > 1:
-                step, is_growing = step // 2, False
-            elif any(self._has_snapshot(number + 2 + gap) for gap in range(MAX_GAP_COUNT)):
-                raise InvalidInputError(f"backup {self.location} lacks {_get_snapshot_keys(number + 1)[0]}")
-            else:
-                return number
+        number = _find_last_number(self._has_snapshot)
+        if any(self._has_snapshot(number + 2 + gap) for gap in range(MAX_GAP_COUNT)):
+            raise InvalidInputError(f"backup {self.location} lacks {_get_snapshot_keys(number + 1)[0]}")
+        return number
 
     def _has_snapshot(self, number: int) -> bool:
         return any(map(self._store.has_object, _get_snapshot_keys(number)))
@@ -133,6 +128,21 @@ class Backup:
             with self._store.open_object(key) as file:
                 self.objects.write_bytes(copy_key, file.read())
 
+    def read_registries(self) -> Iterator[tuple[str, bytes]]:
+        """Yield each one's key and content, the newest first. The content is empty if the object is missing."""
+        for key in map(_get_registry_key, range(self._find_last_registry_number(), 0, -1)):
+            data = b""
+            with contextlib.suppress(MissingObjectError), self._store.open_object(key) as file:
+                data = file.read()
+            yield key, data
+
+    def append_registry(self, data: bytes) -> None:
+        while next(self.read_registries(), ("", b""))[1] != data:
+            self._store.write_object(_get_registry_key(self._find_last_registry_number() + 1), io.BytesIO(data))
+
+    def _find_last_registry_number(self) -> int:
+        return _find_last_number(lambda number: self._store.has_object(_get_registry_key(number)))
+
     def write_file(self, data: bytes) -> int:
         for key in _get_file_keys(checksum := xxh3_64_intdigest(data)):
             self.objects.write_bytes(key, data)
@@ -163,8 +173,24 @@ class Backup:
                 yield str(error)
 
 
+def _find_last_number(has_number: Callable[[int], bool]) -> int:
+    """Return a number that exists and whose successor does not, or 0."""
+    number, step, is_growing = 0, 1, True
+    while True:
+        if has_number(number + step):
+            number, step = number + step, 2 * step if is_growing else step
+        elif step > 1:
+            step, is_growing = step // 2, False
+        else:
+            return number
+
+
 def _get_snapshot_keys(number: int) -> tuple[str, str]:
     return f"snapshots/{number:08d}", f"snapshot-copies/{number:08d}"
+
+
+def _get_registry_key(number: int) -> str:
+    return f"registries/{number:08d}"
 
 
 def _get_file_keys(checksum: int) -> tuple[str, str]:

@@ -5,9 +5,12 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
+from gridtwin.backup.secret_files import read_ca_certificate
 from gridtwin.backup.snapshots import Backup, ClusterState
+from gridtwin.errors import InvalidInputError
 from gridtwin.log.archive import Archive
 from gridtwin.log.segment import CorruptSegmentError
+from gridtwin.runtime.registry import SignedRegistry
 
 
 def find_damage(backup: Backup, last_number: int) -> Iterator[str]:
@@ -30,8 +33,18 @@ def find_damage(backup: Backup, last_number: int) -> Iterator[str]:
                         open_archive(shard).verify_segment(segment)
                 except CorruptSegmentError as error:
                     yield str(error)
+    if (complete := backup.find_complete_snapshot(last_number)) is not None:
+        yield from _find_damaged_registries(backup, complete[1])
     for checksum in has_copy:
         yield from backup.find_damaged_file_copies(checksum, has_copy[checksum])
+
+
+def _find_damaged_registries(backup: Backup, state: ClusterState) -> Iterator[str]:
+    for key, data in backup.read_registries():
+        try:
+            SignedRegistry(data, read_ca_certificate(backup, state.files))
+        except (InvalidInputError, CorruptSegmentError) as error:
+            yield f"{key} of backup {backup.location}: {error}"
 
 
 def _list_file_checksums(state: ClusterState) -> list[int]:

@@ -33,7 +33,7 @@ def create_backup(
         bool, typer.Option("--verify", help="Also read everything that earlier runs have copied.")
     ] = False,
 ) -> None:
-    """Copy what the running cluster has added since the last backup there. The backup includes the cluster's keys."""
+    """Copy what the running cluster has added since the last backup there. Its secrets are encrypted."""
     from gridtwin.backup.create import BackupRun
     from gridtwin.backup.verification import find_damage
     from gridtwin.errors import InvalidInputError
@@ -70,6 +70,12 @@ def restore_backup(
     accept_loss: Annotated[
         bool, typer.Option("--accept-loss", help="Give up the backup's damaged segments, and restore the rest.")
     ] = False,
+    key_file: Annotated[
+        list[Path] | None, typer.Option(help="A copy of backup.key or, given twice, two hosts' secrets/backup.share.")
+    ] = None,
+    new_authority: Annotated[
+        bool, typer.Option("--new-authority", help="Replace ca.key, if it has leaked or the backup key is lost.")
+    ] = False,
     endpoint_url: EndpointOption = None,
 ) -> None:
     """Recreate a cluster, with its history, from a backup. Start it afterwards as usual."""
@@ -77,13 +83,21 @@ def restore_backup(
     from gridtwin.model.times import format_time
 
     options = RestoreOptions(
-        snapshot, host, data_directory, archive, archive_mirror, archive_is_redundant, accept_loss, incarnation
+        snapshot,
+        host,
+        data_directory,
+        archive,
+        archive_mirror,
+        archive_is_redundant,
+        accept_loss,
+        incarnation,
+        key_file or (),
+        new_authority,
     )
     state = restore_cluster(_open_backup(location, endpoint_url), directory.absolute(), options, _report_progress)
     typer.echo(
         f"Restored versions up to {state.version}, as of {format_time(state.as_of_us)}. "
-        "Repeat every model change, in its order, and every key rotation, change of a credential and override that "
-        "was made after that time."
+        "Repeat every model change, in its order, and every override that was made after that time."
     )
 
 

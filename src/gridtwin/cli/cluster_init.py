@@ -114,12 +114,10 @@ def create_cluster(
 
 
 def create_certificates(config_path: ConfigArgument) -> None:
-    """Issue certificates for the hosts that have been added to the configuration, and for `public_hosts`."""
-    from gridtwin.runtime.certificates import certify_hosts
+    """Issue certificates for the nodes that have been added to the configuration, and for `public_hosts`."""
+    from gridtwin.runtime.certificates import certify_nodes
     from gridtwin.runtime.config_file import load_config
-    from gridtwin.runtime.security import Security
 
     config = load_config(config_path)
-    secrets_directory = Security.from_config(config).paths.directory
-    certify_hosts(secrets_directory, (node.host for node in config.nodes), config.public_hosts)
-    typer.echo(f"Every host has a certificate in {secrets_directory / 'hosts'}")
+    certify_nodes(config, config.nodes)
+    typer.echo(f"Every node has a certificate in {Path(config.secrets_directory, 'hosts')}")

@@ -1,5 +1,6 @@
 """`gridtwin model apply` and `gridtwin model list`."""
 
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -27,8 +28,10 @@ def apply_model(
     """Change the model of a running cluster at one version boundary. Applying the old files undoes a change."""
     import asyncio
 
+    from gridtwin.cli.registry_changes import upgrade_if_needed
     from gridtwin.errors import InvalidInputError
     from gridtwin.log.administration import fetch_memberships
+    from gridtwin.model.catalog import PointCatalog
     from gridtwin.model.importers.system import read_cluster_model
     from gridtwin.rollout.apply import ModelRollout
     from gridtwin.rollout.difference import compare_models, format_differences
@@ -66,32 +69,48 @@ def apply_model(
             typer.echo("Dry run: the model is valid, and nothing was changed")
             return
         await require_one_release(config, cluster.peers, "change the model")
-        await rollout.retry_request(lambda: cluster.registry.refresh_if_changed(cluster.store))
+        added_ids = PointCatalog(system).newest_gateway_keys.keys() - PointCatalog(previous).newest_gateway_keys.keys()
+        if added_ids:
+            await upgrade_if_needed(cluster)
         memberships = await rollout.retry_request(lambda: fetch_memberships(cluster.store, config))
         activation = await rollout.apply_model(base, system, overrides)
         typer.echo(f"Model {system.content_hash} is active from version {activation.first_version}")
-        _add_gateway_profiles(config_path, cluster, previous, system, memberships)
+        if added_ids:
+            await rollout.retry_request(_prepare_gateway_profiles(config_path, cluster, added_ids, system, memberships))
 
     run_operation(config, change_model)
 
 
-def _add_gateway_profiles(
-    config_path: Path, cluster: Connections, previous: "System", system: "System", memberships: "list[Membership]"
-) -> None:
+def _prepare_gateway_profiles(
+    config_path: Path, cluster: Connections, added_ids: set[str], system: "System", memberships: "list[Membership]"
+) -> Callable[[], Awaitable[None]]:
+    """Return a repeatable operation. It skips the gateways that the registry has already, as after a restore."""
+    from gridtwin.cli.registry_changes import change_registry
     from gridtwin.cluster.initialization import create_gateway_profiles, get_profile_path
-    from gridtwin.model.catalog import PointCatalog
     from gridtwin.runtime.config_file import resolve_config_path
+    from gridtwin.runtime.credentials import parse_principal
     from gridtwin.runtime.profile import load_gateway_profiles, save_gateway_profiles
+    from gridtwin.runtime.registry import Registry, compute_digest
 
-    added_ids = PointCatalog(system).newest_gateway_keys.keys() - PointCatalog(previous).newest_gateway_keys.keys()
     path = get_profile_path(resolve_config_path(config_path), "gateways")
-    if added_ids and path.exists():
-        profiles = create_gateway_profiles(cluster.config, system, cluster.registry, memberships)
-        added = {gateway_id: profile for gateway_id, profile in profiles.items() if gateway_id in added_ids}
-        save_gateway_profiles(load_gateway_profiles(path) | added, path)
-        typer.echo(f"Added the profiles of {len(added)} gateways to {path}")
-    elif added_ids:
-        typer.echo(f"Give each of the {len(added_ids)} new gateways a profile with `gridtwin credentials issue`")
+    credentials = [Registry(None).create_credential("gateway", gateway_id) for gateway_id in sorted(added_ids)]
+
+    def add_credentials(registry: Registry) -> Registry:
+        return registry.add_credentials(
+            item for item in credentials if parse_principal(item).subject not in registry.entries
+        )
+
+    async def add_profiles() -> None:
+        if not path.exists():
+            typer.echo(f"Give each of the {len(added_ids)} new gateways a profile with `gridtwin credentials issue`")
+            return
+        async with change_registry(cluster, add_credentials) as signed:
+            listed = [item for item in credentials if compute_digest(item) in signed.entries_by_digest]
+            added = create_gateway_profiles(cluster.config, system, listed, memberships)
+            save_gateway_profiles(load_gateway_profiles(path) | added, path)
+            typer.echo(f"Added the profiles of {len(added)} gateways to {path}")
+
+    return add_profiles
 
 
 def list_models(config_path: ConfigArgument) -> None:

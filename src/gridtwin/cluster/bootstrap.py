@@ -7,17 +7,20 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from gridtwin.cluster.confirmation import carry_over_registry
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.files import read_toml, sync_directory, write_file_atomically
 from gridtwin.log.formatting import fetch_log_statuses, format_directory, format_shard
 from gridtwin.log.head.witness import fetch_head
 from gridtwin.log.membership import get_initial_membership
+from gridtwin.runtime.authority import Authority
 from gridtwin.runtime.config import ClusterConfig
 from gridtwin.runtime.config_file import load_config, save_config
 from gridtwin.runtime.incarnation import create_incarnation_id, has_node_data, stamp_directory
 from gridtwin.runtime.metadata_store import MetadataStore
 from gridtwin.runtime.rpc import RpcPool
-from gridtwin.runtime.security import is_loopback
+from gridtwin.runtime.secret_paths import SecretPaths
+from gridtwin.runtime.tls_policy import is_loopback
 
 PERMIT_NAME = "bootstrap.pending"
 """Beside the administrator's cluster.toml until the cluster is bootstrapped. No export or backup has it."""
@@ -62,10 +65,12 @@ def describe_first_start(config_path: Path) -> str:
 
 
 def reset_cluster(config_path: Path) -> None:
-    """Begin a new incarnation without any history, with the same nodes, first model and keys."""
-    require_no_node_data(load_config(config_path))
+    """Begin a new incarnation without any history, with the same nodes, first model and credentials."""
+    require_no_node_data(config := load_config(config_path))
+    Authority(SecretPaths.from_config(config))  # Refuses a host's directory before anything is changed.
     # The loaded configuration has absolute paths, which would not be valid on other machines.
     save_config(replace(read_toml(config_path, ClusterConfig), incarnation_id=create_incarnation_id()), config_path)
+    carry_over_registry(load_config(config_path))
     prepare_first_start(config_path)
 
 

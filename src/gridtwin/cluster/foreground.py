@@ -15,7 +15,7 @@ from gridtwin.cluster.supervisor import Supervisor, find_supervisor, select_host
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
 from gridtwin.runtime.config import ClusterConfig
 from gridtwin.runtime.launcher import get_module_command
-from gridtwin.runtime.security import format_url
+from gridtwin.runtime.tls_policy import format_url
 
 READY_MESSAGE = "Every node of this host is ready"
 SHUTDOWN_TIMEOUT_S = 90.0

@@ -15,7 +15,7 @@ from gridtwin.files import get_temporary_directory
 from gridtwin.model.files import decode_text, read_file
 from gridtwin.runtime.config import REPLICA_COUNT, NodeConfig, Role, normalize_domain
 from gridtwin.runtime.config_file import validate_host
-from gridtwin.runtime.security import is_loopback
+from gridtwin.runtime.tls_policy import is_loopback
 
 PORTS_PER_NODE = 4
 DEFAULT_BASE_PORT = 7400

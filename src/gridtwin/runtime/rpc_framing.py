@@ -1,8 +1,8 @@
 """The frames of node-to-node RPC.
 
 A frame is FRAME_HEADER (body length, kind, name length, request ID), the message type's name in ASCII, and a
-MessagePack body. The first frame of a connection is HELLO, whose request ID is PROTOCOL_VERSION and whose body is the
-node token. Its name is empty, or the number of the log shard for which all later messages are meant.
+MessagePack body. A connection begins with the HELLO frames of `rpc_handshake`, whose request ID is the protocol
+version. The name of the client's is empty, or the number of the log shard for which all later messages are meant.
 """
 
 import struct
@@ -12,9 +12,11 @@ from typing import NamedTuple
 
 from gridtwin.errors import InvalidInputError
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
+NODE_TOKEN_PROTOCOL_VERSION = 1
+"""Of a cluster that still has its cluster key. The only HELLO has the node token as its body."""
 MAX_BODY_BYTES = 128 << 20
-MAX_HELLO_BYTES = 1024
+MAX_HELLO_BYTES = 16 << 10
 FRAME_HEADER = struct.Struct("<IBBI")
 
 

@@ -1,114 +1,112 @@
-"""A node's secrets: TLS contexts, the token that authenticates it to other nodes, and the credential registry."""
+"""A process's secrets: its certificate, its TLS contexts, and what it needs to verify peers and credentials."""
 
-import hmac
-import ipaddress
 import ssl
 from collections.abc import Sequence
-from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
 
-from gridtwin.errors import InvalidInputError
-from gridtwin.runtime.config import Address, ClusterConfig, TlsMode
-from gridtwin.runtime.credentials import CredentialRegistry
+import structlog
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.serialization import Encoding
 
+from gridtwin.errors import AuthenticationError, InvalidInputError
+from gridtwin.runtime.authority import create_signature, read_certificate, read_private_key
+from gridtwin.runtime.certificates import Identity, certify_nodes, format_incarnation, parse_identity
+from gridtwin.runtime.cluster_key import read_cluster_keys
+from gridtwin.runtime.config import Address, ClusterConfig, NodeConfig
+from gridtwin.runtime.credential_verifier import CredentialVerifier
+from gridtwin.runtime.secret_paths import SecretPaths
+from gridtwin.runtime.tls_policy import requires_tls
 
-def is_loopback(host: str) -> bool:
-    """Decide from the text alone, so that both ends of a connection agree whatever their resolvers return."""
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
-
-
-def requires_tls(tls: TlsMode, address: Address) -> bool:
-    return tls == "always" or not is_loopback(address.host)
-
-
-def format_url(tls: TlsMode, address: Address) -> str:
-    return f"{'https' if requires_tls(tls, address) else 'http'}://{address}"
-
-
-@dataclass(frozen=True)
-class SecretPaths:
-    directory: Path
-
-    @property
-    def cluster_key(self) -> Path:
-        return self.directory / "cluster.key"
-
-    @property
-    def next_cluster_key(self) -> Path:
-        """During a key rotation, nodes also accept this key and the previous one."""
-        return self.directory / "cluster.next.key"
-
-    @property
-    def previous_cluster_key(self) -> Path:
-        return self.directory / "cluster.previous.key"
-
-    @property
-    def ca_certificate(self) -> Path:
-        return self.directory / "ca.pem"
-
-    @property
-    def ca_key(self) -> Path:
-        """Needed only to add a host; nodes never read it."""
-        return self.directory / "ca.key"
-
-    def get_host_certificate(self, host: str) -> Path:
-        """The file holds the certificate and its private key."""
-        return self.directory / "hosts" / f"{host}.pem"
-
-
-def create_registry(cluster_keys: Sequence[bytes]) -> CredentialRegistry:
-    """Return a registry that signs with the first of `cluster_keys`, and accepts all."""
-    return CredentialRegistry(*(hmac.digest(key, b"credential signing key", "sha256") for key in cluster_keys))
-
-
-def read_key(path: Path) -> bytes:
-    try:
-        key = path.read_bytes().strip()
-    except OSError as error:
-        raise InvalidInputError(f"{path} is unreadable: {error.strerror}") from error
-    if len(key) < 32:
-        raise InvalidInputError(f"{path} has {len(key)} bytes; expected at least 32")
-    return key
+logger = structlog.get_logger()
 
 
 class Security:
-    """`host` selects the certificate that this process presents. Each `get_*_context` returns None for plain TCP."""
+    """Each `get_*_context` returns None for plain TCP."""
 
-    def __init__(
-        self,
-        secrets_directory: Path,
-        host: str = "127.0.0.1",
-        tls: TlsMode = "off_loopback",
-        incarnation_id: str | None = None,
-    ) -> None:
-        self.paths = SecretPaths(secrets_directory)
-        self.certificate_path = self.paths.get_host_certificate(host)
-        self._tls = tls
-        for path in (self.paths.cluster_key, self.paths.ca_certificate, self.certificate_path):
+    def __init__(self, config: ClusterConfig, certificate_paths: Sequence[Path]) -> None:
+        """The process presents the first of `certificate_paths` that exists."""
+        self.paths, self._tls = SecretPaths.from_config(config), config.tls
+        self._incarnation = format_incarnation(config.incarnation_id)
+        self._names = {node.rpc_address: node.name for node in config.nodes}
+        self.certificate_path = next((path for path in certificate_paths if path.is_file()), certificate_paths[0])
+        for path in (self.paths.ca_certificate, self.certificate_path):
             if not path.is_file():
                 raise InvalidInputError(
                     f"{path} is missing; write this host's files with `gridtwin cluster export-host`"
                 )
-        key_paths = (self.paths.cluster_key, self.paths.next_cluster_key, self.paths.previous_cluster_key)
-        keys = [read_key(path) for path in key_paths if path.exists()]
-        # A restore keeps the keys, so only `incarnation_id` separates its nodes from those of the earlier cluster.
-        purpose = b"node token" + (incarnation_id or "").encode()
-        self.accepted_node_tokens = [hmac.digest(key, purpose, "sha256") for key in keys]
-        self.node_token = self.accepted_node_tokens[0]
-        self.credentials = create_registry(keys)
+        certificate = read_certificate(self.certificate_path)
+        self.certificate, self.identity = certificate.public_bytes(Encoding.DER), parse_identity(certificate)
+        self._key = read_private_key(self.certificate_path)
+        if self.identity is not None and self.identity.incarnation != self._incarnation:
+            raise InvalidInputError(
+                f"{self.certificate_path} is for incarnation={self.identity.incarnation}; "
+                f"expected {self._incarnation}. Write this host's files with `gridtwin cluster export-host`"
+            )
+        has_registry = self.paths.registry.exists()
+        cluster_keys = None if has_registry or config.incarnation_id else read_cluster_keys(self.paths)
+        ca_certificate = read_certificate(self.paths.ca_certificate)
+        self.credentials = CredentialVerifier(ca_certificate, config.incarnation_id, cluster_keys)
+        self.load_own_registry()
 
     @classmethod
     def from_config(cls, config: ClusterConfig, host: str | None = None) -> "Security":
-        """Without `host`, as in an administrator's command, use the first host whose certificate is present."""
-        paths = SecretPaths(Path(config.secrets_directory))
-        if host is None:
-            available_hosts = (node.host for node in config.nodes if paths.get_host_certificate(node.host).exists())
-            host = next(available_hosts, config.nodes[0].host)
-        return cls(paths.directory, host, config.tls, config.incarnation_id)
+        """For a command: the administrator in that directory, and elsewhere one of the nodes, of `host` if given."""
+        paths = SecretPaths.from_config(config)
+        _certify_if_possible(config, ())
+        nodes = [node for node in config.nodes if host in (None, node.host)]
+        own_paths = (
+            *map(paths.get_node_certificate, nodes),
+            *(paths.get_host_certificate(node.host) for node in nodes),
+        )
+        return cls(config, (paths.administrator_certificate, *own_paths) if paths.ca_key.exists() else own_paths)
+
+    @classmethod
+    def for_node(cls, config: ClusterConfig, node: NodeConfig) -> "Security":
+        paths = SecretPaths.from_config(config)
+        _certify_if_possible(config, [node])
+        return cls(config, (paths.get_node_certificate(node), paths.get_host_certificate(node.host)))
+
+    def load_own_registry(self) -> None:
+        """Every change is written to the administrator's directory, whereas a host's export can be of any age."""
+        if self.paths.registry.exists() and self.load_registry(self.paths.registry) and self.paths.ca_key.exists():
+            self.credentials.is_informed = True
+
+    def load_registry(self, path: Path) -> bool:
+        """Return whether the file is intact. The metadata store and the other nodes have copies."""
+        try:
+            self.credentials.offer_registry(path.read_bytes())
+        except (OSError, InvalidInputError) as error:
+            logger.warning("registry_unreadable", path=str(path), error=str(error))
+            return False
+        return True
+
+    @property
+    def node_tokens(self) -> Sequence[bytes]:
+        """Empty unless the cluster still has its cluster key."""
+        return keys.node_tokens if (keys := self.credentials.cluster_keys) else ()
+
+    def sign_message(self, message: bytes) -> bytes:
+        return create_signature(self._key, message)
+
+    def get_configured_name(self, address: Address) -> str | None:
+        return self._names.get(address)
+
+    def identify_peer(self, certificate: x509.Certificate) -> Identity | None:
+        """Return None if `certificate` has no role. Raises AuthenticationError unless it is valid in this cluster."""
+        try:
+            certificate.verify_directly_issued_by(self.credentials.ca_certificate)
+        except (ValueError, TypeError, InvalidSignature):
+            raise AuthenticationError("the certificate was not issued by this cluster") from None
+        if (identity := parse_identity(certificate)) is not None and identity.incarnation != self._incarnation:
+            raise AuthenticationError(f"the peer has incarnation={identity.incarnation}; expected {self._incarnation}")
+        if self.is_certificate_revoked(certificate):
+            raise AuthenticationError(f"the certificate of {certificate.subject.rfc4514_string()} has been revoked")
+        return identity
+
+    def is_certificate_revoked(self, certificate: x509.Certificate) -> bool:
+        return str(certificate.serial_number) in self.credentials.registry.revoked_serials
 
     def get_node_server_context(self, address: Address) -> ssl.SSLContext | None:
         return self._node_server_context if requires_tls(self._tls, address) else None
@@ -123,7 +121,7 @@ class Security:
     @cached_property
     def mutual_client_context(self) -> ssl.SSLContext:
         context = self._create_context(ssl.PROTOCOL_TLS_CLIENT)
-        # The authority signs only nodes, and all nodes have the same privileges.
+        # The RPC handshake checks the node's name instead, which also holds behind a proxy.
         context.check_hostname = False
         return context
 
@@ -151,3 +149,12 @@ class Security:
         except OSError as error:
             raise InvalidInputError(f"the certificates in {self.paths.directory} are invalid: {error}") from error
         return context
+
+
+def _certify_if_possible(config: ClusterConfig, nodes: Sequence[NodeConfig]) -> None:
+    """On one machine, a node that was added or upgraded thus needs no further command."""
+    if SecretPaths.from_config(config).ca_key.exists():
+        try:
+            certify_nodes(config, nodes)
+        except OSError as error:  # The directory can be read-only.
+            logger.warning("certificate_not_issued", error=str(error))

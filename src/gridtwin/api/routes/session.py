@@ -46,14 +46,15 @@ async def sign_in(call: Call) -> web.StreamResponse:
     A browser has one session for all of its tabs: the same person's continues, and another person's ends.
     """
     access, sessions, principal = call.services.access, call.services.sessions, call.principal
-    earlier = _find_session(call, access.get_cookie_credential(call.request))
+    credential, cookie = access.get_credential(call.request), access.get_cookie_credential(call.request)
+    earlier = _find_session(call, cookie)
     if earlier is not None and principal in (earlier, msgspec.structs.replace(earlier, session_id=0)):
-        principal = earlier
+        principal, credential = earlier, cookie
     elif earlier is not None:
         await sessions.end_session(earlier)
     if not principal.session_id:
-        principal = sessions.create_session(principal)
-    session = _describe_session(call, access.credentials.sign(principal, access.get_credential(call.request)))
+        credential = access.credentials.sign_session(sessions.create_session(principal), credential)
+    session = _describe_session(call, credential)
     response = web.Response(body=msgspec.json.encode(session), content_type="application/json")
     is_secure = call.request.secure or call.request.headers.get("Origin", "").startswith("https:")
     cookie_name = call.services.access.cookie_name

@@ -1,0 +1,185 @@
+"""The administrator's secrets in a backup: their encryption, and which credentials are valid after a restore."""
+
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path, PurePosixPath
+
+from cryptography import x509
+from msgspec.structs import replace
+
+from gridtwin.backup.key_directory import KEY_DIRECTORY_VARIABLE, KeyDirectory
+from gridtwin.backup.snapshots import Backup
+from gridtwin.cluster.backup_key import BackupKey, derive_backup_key, read_backup_key
+from gridtwin.cluster.confirmation import (
+    confirm_registry,
+    convert_cluster_key,
+    read_candidates,
+    save_candidates,
+    select_registry,
+)
+from gridtwin.cluster.initialization import CLIENTS_DIRECTORY_NAME
+from gridtwin.cluster.registry_editor import RegistryEditor
+from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.files import write_file_atomically
+from gridtwin.model.times import format_time
+from gridtwin.runtime.authority import Authority, create_authority, read_certificate
+from gridtwin.runtime.certificates import certify_nodes, retire_certificates
+from gridtwin.runtime.cluster_key import delete_cluster_keys
+from gridtwin.runtime.config import ClusterConfig
+from gridtwin.runtime.credential_records import CredentialRecord
+from gridtwin.runtime.registry import BackupTarget, Registry, SignedRegistry, read_registry
+from gridtwin.runtime.secret_paths import SecretPaths
+
+ENCRYPTED_SUFFIX = ".encrypted"
+READ_REGISTRY_COUNT = 4
+"""Concurrent commands can append theirs out of order."""
+_NAMES = SecretPaths(Path("secrets"))
+_PLAIN_NAMES = {
+    str(path) for path in (_NAMES.ca_certificate, _NAMES.registry, _NAMES.unconfirmed_registries, _NAMES.issued_serials)
+}
+
+Report = Callable[[str], None]
+
+
+def is_secret_name(name: str) -> bool:
+    """Return whether a host is without the file that a backup has under `name`."""
+    return PurePosixPath(name).parts[0] in (_NAMES.directory.name, CLIENTS_DIRECTORY_NAME) and name != str(
+        _NAMES.ca_certificate
+    )
+
+
+def copy_secret_files(backup: Backup, config: ClusterConfig, clients_directory: Path) -> dict[str, int]:
+    """Return the checksums by name. The certificates are left out, because a restore issues new ones."""
+    paths, checksums = SecretPaths.from_config(config), {}
+    key = derive_backup_key(Authority(paths))
+    for prefix, directory in (_NAMES.directory.name, paths.directory), (CLIENTS_DIRECTORY_NAME, clients_directory):
+        for path in directory.rglob("*"):
+            if path.is_file() and not paths.is_certificate(path) and not path.name.endswith(".tmp"):
+                if (name := f"{prefix}/{path.relative_to(directory)}") in _PLAIN_NAMES:
+                    checksums[name] = backup.write_file(path.read_bytes())
+                else:
+                    checksums[name + ENCRYPTED_SUFFIX] = backup.write_file(key.encrypt_file(name, path.read_bytes()))
+    return checksums
+
+
+async def record_backup_target(backup: Backup, config: ClusterConfig, editor: RegistryEditor, report: Report) -> None:
+    """Save the backup key, and the registry here and in the key directory. Later changes then go to both."""
+    authority = Authority(SecretPaths.from_config(config))
+    keys, signed = KeyDirectory(authority.certificate), await editor.fetch_registry()
+    target = BackupTarget(backup.location, backup.endpoint_url, str(keys.path))
+    try:
+        if keys.save_key(derive_backup_key(authority)):
+            report(f"The backup's secrets are encrypted with {keys.key_path}. Keep a copy of that file elsewhere.")
+        if signed is not None:
+            keys.save_registry(signed)
+    except OSError as error:
+        report(f"warning: the backup key was not saved; set {KEY_DIRECTORY_VARIABLE} to a writable directory: {error}")
+    if signed is None:
+        return
+    if signed.registry.backup_target != target:
+        try:
+            signed = await editor.change_registry(lambda registry: replace(registry, backup_target=target))
+            await editor.write_store()
+        except (UnavailableError, OSError) as error:  # A cluster with full disks can still be backed up.
+            report(f"warning: later changes of credentials will not be copied to {backup.location}: {error}")
+        if keys.key_path.exists():
+            keys.save_registry(signed)
+    backup.append_registry(signed.data)
+
+
+def read_ca_certificate(backup: Backup, files: Mapping[str, int]) -> x509.Certificate:
+    return x509.load_pem_x509_certificate(backup.read_file(files[str(_NAMES.ca_certificate)]))
+
+
+def find_backup_key(backup: Backup, files: Mapping[str, int], key_paths: Sequence[Path]) -> BackupKey | None:
+    """Return None for a backup of 0.4.0 or earlier, which is not encrypted."""
+    if (checksum := files.get(f"{_NAMES.ca_key}{ENCRYPTED_SUFFIX}")) is None:
+        return None
+    keys = KeyDirectory(read_ca_certificate(backup, files))
+    if not key_paths and not keys.key_path.exists():
+        raise InvalidInputError(
+            f"the backup's secrets are encrypted, and {keys.key_path} is missing. Pass a copy of it as --key-file, or "
+            f"the {_NAMES.backup_key_share} files of two hosts. If all are lost, --new-authority restores everything "
+            "else, but every profile then needs the new ca_certificate"
+        )
+    key = read_backup_key(key_paths or [keys.key_path])
+    key.decrypt_file(str(_NAMES.ca_key), backup.read_file(checksum))
+    return key
+
+
+def restore_secret_files(backup: Backup, files: Mapping[str, int], directory: Path, key: BackupKey | None) -> None:
+    """Without `key`, the encrypted files are left out."""
+    for stored_name in filter(is_secret_name, files):
+        name = stored_name.removesuffix(ENCRYPTED_SUFFIX)
+        if not _NAMES.is_certificate(Path(name)) and (key is not None or name == stored_name):
+            content = backup.read_file(files[stored_name])
+            (directory / name).parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            write_file_atomically(
+                directory / name, key.decrypt_file(name, content) if key and name != stored_name else content
+            )
+
+
+def restore_credentials(
+    backup: Backup,
+    config: ClusterConfig,
+    records: Sequence[CredentialRecord],
+    report: Report,
+    *,
+    is_new_authority: bool,
+) -> None:
+    """Turn the restored secrets into those of the incarnation of `config`, whose paths are absolute.
+
+    The credentials become valid at once only if this machine's key directory vouches for them: it has been given every
+    change since the backup, and nothing else that was found differs from it.
+    """
+    paths = SecretPaths.from_config(config)
+    ca_certificate = read_certificate(paths.ca_certificate)
+    candidates = _find_candidates(backup, config, records, report)
+    recorded, is_complete = [], True
+    for path in KeyDirectory(ca_certificate).list_registry_paths():
+        try:
+            recorded += [signed.registry] if (signed := read_registry(path, ca_certificate)) else []
+        except InvalidInputError as error:
+            report(f"warning: {error}")
+            is_complete = False
+    registry, withdrawn = select_registry(candidates := candidates + recorded)
+    paths.registry.unlink(missing_ok=True)
+    retire_certificates(paths)
+    delete_cluster_keys(paths)
+    if is_new_authority:
+        create_authority(paths)
+        report(f"Every profile needs the content of {paths.ca_certificate} as its ca_certificate")
+    certify_nodes(config, config.nodes)
+    is_recorded = any(
+        (item.incarnation_id, item.order) == (registry.incarnation_id, registry.order) for item in recorded
+    )
+    if is_recorded and is_complete and not withdrawn:
+        confirm_registry(config, registry)
+        report(f"The credentials are {describe_registry(registry)}, which is the last change made on this machine")
+    else:
+        save_candidates(paths, candidates)
+        report(
+            f"No credential is valid yet. The newest found are {describe_registry(registry)}; if none was revoked or "
+            "replaced since, run `gridtwin credentials confirm`, and otherwise see its --help"
+        )
+
+
+def describe_registry(registry: Registry) -> str:
+    return f"those of {format_time(registry.signed_us)}" if registry.number else "those of the time of the backup"
+
+
+def _find_candidates(
+    backup: Backup, config: ClusterConfig, records: Sequence[CredentialRecord], report: Report
+) -> list[Registry]:
+    """The first is of the incarnation that has last written to the backup."""
+    paths, candidates = SecretPaths.from_config(config), []
+    ca_certificate = read_certificate(paths.ca_certificate)
+    for key, data in backup.read_registries():
+        try:
+            candidates.append(SignedRegistry(data, ca_certificate).registry)
+        except InvalidInputError as error:
+            report(f"warning: {key} of the backup is skipped: {error}")
+        if len(candidates) == READ_REGISTRY_COUNT:
+            break
+    if (signed := read_registry(paths.registry, ca_certificate)) is not None:
+        candidates.append(signed.registry)
+    return candidates + read_candidates(paths) or [convert_cluster_key(config, records) or Registry(None)]

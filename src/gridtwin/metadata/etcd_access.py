@@ -1,0 +1,51 @@
+"""Which certificates an etcd member accepts: none that is revoked, and as peers only the members'.
+
+etcd checks them only when a connection opens, so a member restarts when they change.
+"""
+
+import asyncio
+from typing import NamedTuple
+
+from gridtwin.files import write_file_atomically
+from gridtwin.runtime.certificates import get_etcd_peer_name
+from gridtwin.runtime.context import NodeContext
+
+REVOCATION_LIST_NAME = "revoked.crl"
+POLL_INTERVAL_S = 0.5
+RESTART_INTERVAL_S = 5.0
+"""Between the restarts of two members, so that the others keep their quorum."""
+
+
+class AccessRules(NamedTuple):
+    arguments: list[str]
+    revoked_serials: frozenset[str]
+
+
+def _get_access_rules(context: NodeContext) -> AccessRules:
+    if context.security.node_tokens:  # Some nodes may have no certificate of their own yet.
+        return AccessRules([], frozenset())
+    serials = context.security.credentials.registry.revoked_serials
+    # The like option for clients makes etcd's JSON gateway refuse its own server.
+    arguments = [f"--peer-cert-allowed-hostname={get_etcd_peer_name(context.config.incarnation_id)}"]
+    if serials:
+        arguments += [
+            f"--{kind}-crl-file={context.data_directory / REVOCATION_LIST_NAME}" for kind in ("client", "peer")
+        ]
+    return AccessRules(arguments, serials)
+
+
+def save_access_rules(context: NodeContext) -> AccessRules:
+    """Write the file that the returned arguments name."""
+    rules, path = _get_access_rules(context), context.data_directory / REVOCATION_LIST_NAME
+    content = context.security.credentials.registry.revocation_list
+    if rules.revoked_serials and not (path.exists() and path.read_bytes() == content):
+        write_file_atomically(path, content)
+    return rules
+
+
+async def wait_for_other_rules(context: NodeContext, rules: AccessRules) -> None:
+    """Return when it is this member's turn to restart."""
+    while _get_access_rules(context) == rules:
+        await asyncio.sleep(POLL_INTERVAL_S)
+    # The first pause lets the command that has made the change finish.
+    await asyncio.sleep(RESTART_INTERVAL_S * (1 + context.config.get_nodes("etcd").index(context.node)))

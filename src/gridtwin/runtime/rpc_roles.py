@@ -1,0 +1,134 @@
+"""Which node roles may send each type of RPC message. The administrator may send all, and nobody else an unlisted one.
+
+A message that changes something names exactly the roles that send it. tests/runtime/test_rpc_roles.py fails for a
+type that has a handler and is missing here.
+"""
+
+from typing import get_args
+
+from gridtwin.runtime.config import Role
+
+ADMINISTRATOR = "administrator"
+
+_EVERY_NODE: tuple[Role, ...] = get_args(Role)
+_DATA_NODES: tuple[Role, ...] = ("log", "worker", "sequencer", "api", "history", "whatif")
+"""All but the metadata store's. Each reads versions and models from the log."""
+
+SENDER_ROLES: dict[str, tuple[Role, ...]] = {
+    # Served by every node.
+    "GetCredentialRecords": ("log", "api"),
+    "GetNodeStatus": _EVERY_NODE,
+    "GetRegistry": ("log", "api"),
+    "GetWallTime": _EVERY_NODE,
+    "OfferRegistry": (),
+    "PrepareRestart": (),
+    "RestartNode": (),
+    # Served by the nodes that follow the model or the versions.
+    "CheckLinks": _EVERY_NODE,
+    "FollowHead": (),
+    "GetCachedPart": _DATA_NODES,
+    "GetKnownVersion": _EVERY_NODE,
+    "GetNewestManifest": _DATA_NODES,
+    "PartStored": ("worker",),
+    "PrepareModel": (),
+    "ReadModelFile": _DATA_NODES,
+    "VersionCommitted": ("sequencer",),
+    # Served by the metadata store.
+    "ExchangeRevision": ("etcd",),
+    "GetEtcdMemberState": ("etcd",),
+    "GetMetadata": _EVERY_NODE,
+    "ListMetadata": _EVERY_NODE,
+    "SwapMetadata": _DATA_NODES,
+    # Served by log nodes: replication.
+    "ArchiveSegment": ("log",),
+    "CheckEntry": ("log",),
+    "FindGap": ("log",),
+    "GetClockHistory": ("log",),
+    "GetKnownMembership": ("log",),
+    "ListSalvageableOverrides": ("log",),
+    "LogEntries": ("log",),
+    "LogEpochNotice": ("log",),
+    "LogFetch": ("log",),
+    "LogSegmentOffer": ("log",),
+    "LogStatus": ("log",),
+    "MatchSegment": ("log",),
+    "OfferEntries": ("log",),
+    "ReadIntactEntries": ("log",),
+    "ReadSegmentEntries": ("log",),
+    "ReadSegmentFile": ("log",),
+    # Served by log nodes: administration.
+    "AcceptLoss": (),
+    "CompactLog": (),
+    "DescribeEntries": (),
+    "FindLoss": (),
+    "FormatShard": (),
+    "GetEntryCounts": (),
+    "GetLogStatus": _EVERY_NODE,
+    "ListLostOverrides": (),
+    # Served by log nodes: blobs.
+    "FindTaggedBlob": _DATA_NODES,
+    "GetBlob": _EVERY_NODE,
+    "GetShardSummary": _DATA_NODES,
+    "LogPing": _DATA_NODES,
+    "PutBlob": ("worker", "sequencer", "api", "history", "whatif"),
+    # Served by log nodes: ingest.
+    "ConnectionsRequest": ("api",),
+    "EarlierBatches": ("log",),
+    "OverrideRequest": ("log", "api", "worker", "sequencer", "history"),
+    "UsageNotice": ("log",),
+    # Served by log nodes: telemetry.
+    "DigestsRequest": ("log", "api"),
+    "EventTimesRequest": ("history",),
+    "FramesRequest": _DATA_NODES,
+    "IntervalsRequest": _DATA_NODES,
+    "LagNotice": ("log",),
+    "OverridesRequest": _DATA_NODES,
+    "ReadingsRequest": _DATA_NODES,
+    "ReportEvidenceRequest": ("log",),
+    "WatermarkRequest": _DATA_NODES,
+    # Served by log nodes: history.
+    "IndexSegments": ("history",),
+    "ProbeScanner": ("history",),
+    "ScanBreakerChanges": ("history",),
+    "ScanBreakerRuns": ("history",),
+    "ScanFrames": ("history",),
+    "ScanLateReadings": ("history",),
+    # Served by workers.
+    "BoundaryMessage": ("worker",),
+    "ProbeShards": ("worker", "sequencer"),
+    "RunAttempt": ("sequencer",),
+    # Served by sequencers.
+    "ActivateModel": (),
+    "AttemptSolved": ("worker",),
+    "FramesDelayed": ("worker",),
+    "RelayWatermark": ("api",),
+    "SequencerHeartbeat": ("sequencer",),
+    "SequencerStalled": ("sequencer",),
+    "WorkerHeartbeat": ("worker",),
+    # Served by API nodes.
+    "AppendAuditRecord": ("api",),
+    "EndSession": ("api",),
+    "ListAuditFiles": (),
+    "ListAuditTrails": ("api",),
+    "ReadAuditFile": (),
+    "ReadAuditRecords": ("api",),
+    "ReadAuditTrail": ("api",),
+    # Served by history nodes.
+    "GetHistoryLoad": ("api",),
+    "GetPastState": ("api",),
+    "GetProvenance": ("api",),
+    "GetSeries": ("api",),
+    "ListBreakerEvents": ("api",),
+    "ListChanges": ("api",),
+    # Served by what-if nodes.
+    "CancelWhatIf": ("api",),
+    "ForgetWhatIf": ("api",),
+    "GetWhatIfProgress": ("api",),
+    "ListSwitchedBreakers": ("api",),
+    "SubmitWhatIf": ("api",),
+    "WaitForWhatIf": ("api",),
+}
+
+
+def may_send(role: str, message_type: str) -> bool:
+    return role == ADMINISTRATOR or role in SENDER_ROLES.get(message_type, ())

@@ -1,0 +1,37 @@
+"""A revocation on a running cluster."""
+
+from gridtwin.runtime.secret_paths import REGISTRY_NAME
+from tests.cluster.test_commands import fetch_url, run_command
+from tests.polling import wait_until
+from tests.support.credentials import fetch_credential
+
+
+def test_the_command_names_each_node_that_has_not_saved_the_revocation(running_cluster):
+    """Y207."""
+    cluster, paused_names = running_cluster, {"api-0", "log-0-1"}
+    credential = fetch_credential(cluster.config_path, "viewer", "ada")
+    for name in paused_names:
+        cluster.pause_node(name)
+    try:
+        output = run_command("credentials", "revoke", cluster.config_path, "ada")
+        registry = cluster.security.paths.registry.read_bytes()
+        for node in cluster.nodes:
+            path = cluster.get_log_path(node.name).with_suffix("") / REGISTRY_NAME
+            assert node.name in output or (node.name not in paused_names and path.read_bytes() == registry)
+    finally:
+        for name in paused_names:
+            cluster.resume_node(name)
+    url = f"http://{cluster.config.get_node('api-0').public_address}/v1/time"
+    wait_until(lambda: fetch_url(url, credential)[0] == 401)
+
+
+def test_a_name_that_was_never_issued_is_refused(running_cluster):
+    for arguments, message in (
+        (["nobody"], "no person has"),
+        (["viewer", "--gateway"], "no gateway has"),
+        (["elsewhere", "--host"], "no certificate was issued"),
+        (["127.0.0.1", "--host"], "only one"),
+    ):
+        assert message in run_command(
+            "credentials", "revoke", running_cluster.config_path, *arguments, expected_status=1
+        )
