@@ -46,6 +46,12 @@ def create_client(supervisor, name="viewer", node_index=0, timeout_s=TIMEOUT_S):
 
 async def send_readings(supervisor, system, sensors, times_us, values):
     """Return the first version that was started after all of the readings were acknowledged."""
+    await deliver_readings(supervisor, system, sensors, times_us, values)
+    return await wait_for_complete_version(supervisor)
+
+
+async def deliver_readings(supervisor, system, sensors, times_us, values):
+    """Return once all of the readings are acknowledged."""
     profiles = load_gateway_profiles(get_profile_path(supervisor.config_path, "gateways"))
     gateways = system.sensors.gateway_index[sensors]
 
@@ -61,7 +67,6 @@ async def send_readings(supervisor, system, sensors, times_us, values):
             await client.drain(TIMEOUT_S)
 
     await asyncio.gather(*map(send_gateway, np.unique(gateways)))
-    return await wait_for_complete_version(supervisor)
 
 
 async def wait_for_complete_version(supervisor):

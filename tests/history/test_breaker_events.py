@@ -200,7 +200,7 @@ async def merge_streams(history, start_us, end_us, retirements):
         cuts = {key: dict.fromkeys((0, 1), encode_cut(None, {key: len(streams[key])})) for key in streams}
         return [indexes[key].find_runs(structs.replace(scan, cuts=cuts[key]), math.inf) for key in streams]
 
-    query = ScanBreakerChanges({}, start_us, end_us, None, retirements)
+    query = ScanBreakerChanges({}, start_us, end_us, None, retirements, [])
     is_selected = np.ones(len(layout.system.breakers), np.bool_)
     return (await merge_shard_reports(StatusSensors(layout.catalog), is_selected, query, fetch_runs)).tolist()
 

@@ -9,6 +9,7 @@ import pytest
 
 from gridtwin.errors import UnavailableError
 from gridtwin.history.messages import Element, GetSeries
+from gridtwin.history.past_reports import PastReports
 from gridtwin.history.series import SeriesReader
 from gridtwin.history.states import MAX_OPEN_STATE_COUNT, MAX_OPEN_STATES_PER_OWNER, PastStates
 from gridtwin.runtime.rate_limits import RateLimit, RateLimitedError
@@ -45,7 +46,13 @@ async def test_the_queue_refuses_beyond_its_limits_and_a_failed_scan_stores_noth
             raise UnavailableError("shard=0 cannot be read")
         return dict(enumerate(case.get_frames())), None
 
-    states = PastStates(small_system, EmptyReader(small_system), answers, SimpleNamespace(fetch_frames=fetch_frames))
+    states = PastStates(
+        small_system,
+        EmptyReader(small_system),
+        answers,
+        SimpleNamespace(fetch_frames=fetch_frames),
+        PastReports(None, None),
+    )
 
     def read_state(owner, time_us):
         return states.read_encoded_areas(owner, SimpleNamespace(version=1, as_of_us=10**6, model_hash=""), time_us, [0])
@@ -71,7 +78,7 @@ async def test_the_queue_refuses_beyond_its_limits_and_a_failed_scan_stores_noth
 
 async def test_a_state_that_waited_too_long_is_refused_without_a_scan(small_system, monkeypatch):
     monkeypatch.setattr("gridtwin.history.states.MAX_QUEUE_WAIT_S", -1.0)
-    states = PastStates(small_system, None, StoredAnswers(), None)
+    states = PastStates(small_system, None, StoredAnswers(), None, None)
     with pytest.raises(UnavailableError, match="was queued for"):
         await states.read_encoded_areas("person", SimpleNamespace(version=1, as_of_us=10**6), 1, [0])
 
@@ -83,7 +90,13 @@ async def test_one_person_stores_a_limited_number_of_new_states(small_system, mo
     async def fetch_frames(model_hash, manifest, time_us, areas):
         return dict(enumerate(case.get_frames())), None
 
-    states = PastStates(small_system, EmptyReader(small_system), answers, SimpleNamespace(fetch_frames=fetch_frames))
+    states = PastStates(
+        small_system,
+        EmptyReader(small_system),
+        answers,
+        SimpleNamespace(fetch_frames=fetch_frames),
+        PastReports(None, None),
+    )
 
     def read_state(owner, time_us):
         return states.read_encoded_areas(owner, SimpleNamespace(version=1, as_of_us=10**6, model_hash=""), time_us, [0])
@@ -105,7 +118,13 @@ async def test_retries_during_a_shard_outage_do_not_use_the_quota_of_new_states(
             raise UnavailableError("shard=0 cannot be read")
         return dict(enumerate(case.get_frames())), None
 
-    states = PastStates(small_system, EmptyReader(small_system), answers, SimpleNamespace(fetch_frames=fetch_frames))
+    states = PastStates(
+        small_system,
+        EmptyReader(small_system),
+        answers,
+        SimpleNamespace(fetch_frames=fetch_frames),
+        PastReports(None, None),
+    )
     manifest = SimpleNamespace(version=1, as_of_us=10**6, model_hash="")
     for _ in range(10):
         with contextlib.suppress(UnavailableError):
@@ -124,7 +143,9 @@ async def test_a_series_beyond_the_quota_uses_none_and_stored_points_are_free(sm
     async def fetch_frames(model_hash, manifest, time_us, areas):
         return dict(enumerate(case.get_frames())), None
 
-    states = PastStates(small_system, reader, answers, SimpleNamespace(fetch_frames=fetch_frames))
+    states = PastStates(
+        small_system, reader, answers, SimpleNamespace(fetch_frames=fetch_frames), PastReports(None, None)
+    )
 
     def read_series(point_count):
         query = GetSeries("person", 1, 13, 1, Element("bus", 0), "voltage_pu", point_count, True)

@@ -27,16 +27,16 @@ def create_service(min_complete_age_s=0.0, notify_peer=lambda notice: None):
 
 async def test_a_replica_whose_proof_of_completeness_is_late_serves_only_as_of_times_that_it_covers():
     service = create_service(min_complete_age_s=0.4)
-    assert service._handle_frames(FramesRequest([0], NOW_US - 400_000, [])).cut == b"cut"
+    assert service._handle_frames(FramesRequest([0], NOW_US - 400_000, [], "")).cut == b"cut"
     with pytest.raises(UnavailableError, match="has not caught up"):
-        service._handle_frames(FramesRequest([0], NOW_US - 250_000, []))
+        service._handle_frames(FramesRequest([0], NOW_US - 250_000, [], ""))
 
 
 async def test_a_peer_can_take_over_frames_whose_as_of_time_is_late():
     peer = create_service()
-    request = FramesRequest([0], NOW_US - 1_600_000, [])
+    request = FramesRequest([0], NOW_US - 1_600_000, [], "")
     create_service(notify_peer=peer._extend_lag)._handle_frames(request)
     peer.models.active.table.advance_time(NOW_US - peer._lag_us)
     assert peer._handle_frames(request).cut == b"cut"
     with pytest.raises(UnavailableError, match="has passed"):
-        peer._handle_frames(FramesRequest([1], request.as_of_us, []))
+        peer._handle_frames(FramesRequest([1], request.as_of_us, [], ""))

@@ -189,6 +189,10 @@ class Area:
         return self._is_cold and self._has_frame
 
     @property
+    def has_frame(self) -> bool:
+        return self._has_frame
+
+    @property
     def is_silent(self) -> bool:
         """Whether the frame shows that no gateway has reported recently."""
         return self._has_frame and bool(self._frame.gateway_age_us.min(initial=NO_AGE_US) > MAX_LATENESS_US)

@@ -41,6 +41,7 @@ SUMMARY_DTYPE = np.dtype(
         ("change", "<i2"),
         ("is_cold", "i1"),
         ("is_silent", "i1"),
+        ("has_frame", "?"),
         ("model_costs", "<f4", LEVEL_COUNT),
     ]
 )
@@ -245,6 +246,11 @@ class Estimator:
         return states
 
     @property
+    def has_frame(self) -> BoolArray:
+        """For each area of the grid, in the latest attempt."""
+        return self._summaries["has_frame"]
+
+    @property
     def has_search_backlog(self) -> bool:
         return self._searches is not None and self._searches.has_backlog
 
@@ -315,7 +321,7 @@ class Estimator:
         assignment, worker = self._assignment, attempt.worker_index
         tie_table = self._tie_table.view(_TIE_END_BYTES)
         rows = [
-            (a.residual_score, len(a.components), change, a.is_cold, a.is_silent, a.explainer.model_costs)
+            (a.residual_score, len(a.components), change, a.is_cold, a.is_silent, a.has_frame, a.explainer.model_costs)
             for a, change in zip(areas, changes, strict=True)
         ]
         request = b"" if self._searches is None else self._searches.create_request()

@@ -149,6 +149,10 @@ class PastEstimate:
         self._is_unseen = self._is_unseen | self._innovations.is_overdue
         self._is_required |= self._innovations.find_late_buses(self._surroundings.later)
 
+    def require_buses(self, buses: Sequence[int]) -> None:
+        """Estimate `buses` again, as ones whose readings the versions lacked. Call this right after the constructor."""
+        self._is_required[buses] = self._is_unseen[buses] = True
+
     @cached_property
     def _excerpt(self) -> Excerpt:
         return Excerpt(self._system, self._innovations.select_buses(self._is_required, self._is_changed))

@@ -3,6 +3,7 @@
 import msgspec
 import numpy as np
 
+from gridtwin.model.frame import CrewReport
 from gridtwin.protocol.history import ElementKind, SeriesFormat
 
 INDEX_WINDOW_US = 630_000_000
@@ -129,6 +130,8 @@ class ScannedFrames(msgspec.Struct, frozen=True):
     """The fields of FrameColumns."""
     slots: memoryview
     """SLOT_DTYPE, for each of the request's `sensors`."""
+    reports: dict[int, list[CrewReport]] | None = None
+    """That field of FrameColumns. Release 0.4.0 sends none."""
 
 
 class ScanLateReadings(Scan, frozen=True):
@@ -160,9 +163,8 @@ class ScanBreakerChanges(Scan, frozen=True):
     start_us: int
     end_us: int
     breaker_index: int | None
-    retirements: list[Retirement] | None = None
-    """None from a history node of release 0.3.0."""
-    skipped_breakers: list[int] = []
+    retirements: list[Retirement]
+    skipped_breakers: list[int]
 
 
 class ScanBreakerRuns(Scan, frozen=True):

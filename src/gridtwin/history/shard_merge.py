@@ -33,7 +33,7 @@ async def merge_shard_reports(
     """Return POSITION_CHANGE_DTYPE of the breakers in `is_pending`, for the range and retirements of `query`."""
     first_us, interrupted, parts = query.start_us - STATUS_LOOKBACK_US, b"", list[RecordArray]()
     while True:
-        arguments = first_us, query.start_us, query.end_us, np.flatnonzero(is_pending).tolist(), query.retirements or []
+        arguments = first_us, query.start_us, query.end_us, np.flatnonzero(is_pending).tolist(), query.retirements
         responses = await fetch_runs(ScanBreakerRuns({}, *arguments, interrupted, model_hash=query.model_hash))
         runs, expandable = await asyncio.to_thread(_merge_runs, sensors, responses)
         if len(expandable):
@@ -68,8 +68,6 @@ def _derive_changes(
     """Return the changes, and the breakers that need the reports before `first_us`."""
     first_report_us = np.full(len(sensors.identity), breaker_index.NO_REPORT_US)
     breaker_index.record_first_reports(sensors, runs, first_us, query.end_us, first_report_us)
-    changes, context_start_us = list_changes(
-        sensors, runs, merge_claims(claims), query.retirements or (), query.start_us
-    )
+    changes, context_start_us = list_changes(sensors, runs, merge_claims(claims), query.retirements, query.start_us)
     needed_us = np.full(breaker_count, query.start_us)
     return changes, breaker_index.find_pending_breakers(sensors, needed_us, context_start_us, first_report_us, first_us)

@@ -19,7 +19,6 @@ logger = structlog.get_logger()
 class Publisher:
     def __init__(self, store: SegmentStore, cuts: CutTracker) -> None:
         self.listeners: list[Callable[[Entry], None]] = []
-        self.omission_listeners: list[Callable[[], None]] = []
         self._store = store
         self._cuts = cuts
         self._unpublished: defaultdict[int, deque[Entry]] = defaultdict(deque)
@@ -68,9 +67,6 @@ class Publisher:
             for entry in entries:
                 self._publish_entry(entry)
             self._cuts.advance(stream_id, end_index)
-            if len(entries) < end_index - first_index:
-                for listener in self.omission_listeners:
-                    listener()
 
     def retry_blocked_streams(self, now_s: float) -> None:
         if self._blocked_counts and now_s >= self._retry_s:

@@ -1,8 +1,10 @@
 """An area frame: everything that the estimator knows about one area at one as-of time."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import IntEnum, IntFlag
 
+import msgspec
 import numpy as np
 
 from gridtwin.arrays import RecordArray
@@ -48,7 +50,7 @@ class Evidence(IntEnum):
     CONFLICT = 6
     CHATTER = 7
     OVERRIDE = 8
-    """An unexpired crew report, which no flow has contradicted, and with which no fresh status disagrees."""
+    """A crew report that applies. No table sets it: that takes the state of `telemetry.crew_reports`."""
 
 
 BREAKER_EVIDENCE_DTYPE = np.dtype(
@@ -59,7 +61,6 @@ BREAKER_EVIDENCE_DTYPE = np.dtype(
         ("position", "u1"),  # The newest reported Position, also where it is not usable; with OVERRIDE, the crew's.
         ("evidence", "u1"),
         ("sensor_position", "u1"),  # That of the newest reading.
-        ("override_position", "u1"),  # Of a crew report that is in force and not overruled; otherwise 0.
     ],
     align=True,
 )
@@ -88,6 +89,36 @@ EXCLUDED_DTYPE = np.dtype(
 )
 
 
+class StatusEvidence(msgspec.Struct, frozen=True, array_like=True):
+    """The newest reading of one sensor of a breaker that has a crew report."""
+
+    sensor_id: str
+    time_us: int
+    age_us: int
+    """Since the position was last confirmed."""
+    position: int
+    """Position.OPEN or CLOSED, or 0 without a good reading."""
+    evidence: int
+    """As if the breaker had no other sensor."""
+    suppressed_until_us: int
+    """The end of the newest suppression that has begun, or 0."""
+
+
+class CrewReport(msgspec.Struct, frozen=True, array_like=True):
+    breaker_key: int
+    created_at_us: int
+    position: int
+    expires_at_us: int
+    row: int
+    """In `Frame.breakers`."""
+    evidence: int
+    """The breaker's, without the report. The frame has CONFLICT instead if a fresh position differs."""
+    statuses: list[StatusEvidence]
+    disputed_at_us: int = 0
+    confirmed_at_us: int = 0
+    """These two are the marks that releases up to 0.4.0 logged."""
+
+
 @dataclass(frozen=True, slots=True)
 class Frame:
     quantities: RecordArray
@@ -98,3 +129,5 @@ class Frame:
     """EXCLUDED_DTYPE, sorted by sensor: the unexpired readings that were not fused."""
     gateway_age_us: RecordArray
     """int32, for each of the area's gateways: the age of the event time up to which it has reported, at least 0."""
+    reports: Sequence[CrewReport] | None = ()
+    """The crew reports in force. None from a log node of release 0.4.0."""

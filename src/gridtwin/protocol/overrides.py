@@ -44,21 +44,6 @@ OverrideSelection = Literal["active", "unexpired", "later"]
 _Target = tuple[OverrideKind, int]
 
 
-class LoggedStatus(msgspec.Struct, frozen=True):
-    """A status sensor's row of `TableArrays.position_times_us`."""
-
-    sensor_id: str
-    times_us: tuple[int, int, int]
-    record_count: int
-    """Of this sensor and crew report, with this record."""
-    is_unusable: bool = False
-    """Whether the newest of the readings is chatter, or has a copy with a flag or another value."""
-    run_starts: tuple[tuple[int, int], ...] = ()
-    """From `list_run_starts`."""
-    void_time_us: int = 0
-    """The newest event time with a flagged or indeterminate reading. A good copy of that reading is unusable."""
-
-
 class Override(msgspec.Struct, frozen=True):
     """The newest override of one kind and target replaces the earlier ones, also once it has expired.
 
@@ -74,18 +59,17 @@ class Override(msgspec.Struct, frozen=True):
     expires_at_us: int
     position: Literal["open", "closed"] | None = None
     overruled_at_us: int = 0
-    """Set in a copy of a crew report that newer readings have contradicted: it applies only before this time."""
+    """This, `disputed_at_us` and `confirmations_us` are marks, which releases up to 0.4.0 logged in copies of a crew
+    report. With this one, the report applies only before that time."""
     disputed_at_us: int = 0
-    """Set in a copy of a crew report with which a newer status reading disagrees, though the sensor may be stuck."""
+    """A newer status reading has disagreed, though the sensor may be stuck."""
     moved_to_area: int | msgspec.UnsetType = msgspec.UNSET
     """Set in a stored copy that precedes the move of its sensor's gateway. It is for the key that the sensor gets next,
     and applies only in a model in which that key is of this area."""
     is_cancelled: bool | msgspec.UnsetType = msgspec.UNSET
     """True in a copy of an override that a wrong clock has dated: it counts as never logged."""
-    statuses: tuple[LoggedStatus, ...] | msgspec.UnsetType = msgspec.UNSET
-    """Set in a copy of a crew report: readings of the breaker that a rebuilt table would lack. No index holds them."""
     confirmations_us: tuple[int, ...] | msgspec.UnsetType = msgspec.UNSET
-    """Set in a copy of a crew report, ascending: flows have shown that no status change up to then was an operation."""
+    """Ascending: flows have shown that no status change up to then was an operation."""
 
 
 def validate_override(system: System, override: Override) -> None:
@@ -130,12 +114,8 @@ def get_original(override: Override) -> Override:
     )
 
 
-def get_confirmed_at_us(override: Override) -> int:
+def _get_confirmed_at_us(override: Override) -> int:
     return max(override.confirmations_us or (0,))
-
-
-def list_mark_times(override: Override) -> list[int]:
-    return list(filter(None, (override.overruled_at_us, override.disputed_at_us, get_confirmed_at_us(override))))
 
 
 def create_withdrawal(override: Override, author: str, reason: str, time_us: int) -> Override:
@@ -152,7 +132,7 @@ def get_target_sensor(system: System, override: Override) -> int:
 
 def _get_copy_rank(override: Override) -> tuple[float, ...]:
     """Of the copies of one report, the one with the lowest rank counts."""
-    return override.overruled_at_us or math.inf, override.disputed_at_us or math.inf, -get_confirmed_at_us(override)
+    return override.overruled_at_us or math.inf, override.disputed_at_us or math.inf, -_get_confirmed_at_us(override)
 
 
 def _is_newer(override: Override, other: Override | None) -> bool:
@@ -175,7 +155,7 @@ def _create_row(override: Override) -> tuple[int, ...]:
     else:
         position = NO_POSITION if override.position is None else Position[override.position.upper()]
     times_us = override.created_at_us, override.expires_at_us, override.overruled_at_us, override.disputed_at_us
-    return *times_us, get_confirmed_at_us(override), override.sensor_index, position
+    return *times_us, _get_confirmed_at_us(override), override.sensor_index, position
 
 
 class OverrideIndex:
@@ -199,7 +179,7 @@ class OverrideIndex:
         self._forget_time_us = horizon_us
 
     def add_override(self, override: Override) -> None:
-        target, override = self._get_target(override), msgspec.structs.replace(override, statuses=msgspec.UNSET)
+        target = self._get_target(override)
         if override.is_cancelled is True:
             self._cancelled.add(get_original(override))
             self._pending -= (logged := self._logged.pop(target, set()))
@@ -255,11 +235,6 @@ class OverrideIndex:
         """Return every record that was created after `as_of_us`, also withdrawn and replaced ones, oldest first."""
         later = (item for items in self._logged.values() for item in items if item.created_at_us > as_of_us)
         return sorted(later, key=cmp_to_key(_compare_overrides))
-
-    def select_marked(self) -> list[Override]:
-        """Return every marked copy of a crew report, also of those that have ended."""
-        records = (item for items in self._logged.values() for item in items)
-        return [item for item in records if list_mark_times(item)]
 
     def list_suppressions(self, sensor_index: int) -> list[Override]:
         """Return also those that have ended. Each expires at the latest when the next record replaces it."""

@@ -19,7 +19,6 @@ from gridtwin.telemetry.layout import (
     CONFLICT_BIT,
     DUE_READING_COUNT,
     INTERVAL_COUNT,
-    LATE_BATCH_SHIFT,
     TableArrays,
 )
 from gridtwin.telemetry.marks import add_mark
@@ -37,8 +36,6 @@ PENDING_DTYPE = np.dtype(
 
 _PREFETCH_BATCH_COUNT = 2
 _PREFETCH_BYTES = 768
-_LATE_STEP_US = MAX_READING_AGE_US - (1 << LATE_BATCH_SHIFT)
-"""Each reading of a late batch is then fresh at a recorded time, also after a later time has replaced that one."""
 _ZERO = np.uint64(0)
 _FUTURE = int(Quality.FUTURE)
 _OPEN = int(Position.OPEN)
@@ -58,25 +55,11 @@ def _store_reading(slot: Any, stamp: int, value: float) -> None:
 
 
 @compile_leaf_kernel
-def _record_position(
-    buckets: RecordArray, seen_positions: ByteArray, times_us: Int64Array, row: int, time_us: int, value: float
-) -> None:
+def _record_position(buckets: RecordArray, seen_positions: ByteArray, row: int, time_us: int, value: float) -> None:
     position = int(value)
     if position != _OPEN and position != _CLOSED:
         return
     seen_positions[row] |= position
-    other_us = times_us[row, _OPEN + _CLOSED - position]
-    was_newer = times_us[row, position] > other_us
-    if time_us > other_us:
-        times_us[row, 0] = min(times_us[row, 0], time_us) if was_newer else time_us
-    elif not was_newer:
-        times_us[row, 0] = max(times_us[row, 0], time_us + 1)
-    times_us[row, position] = max(times_us[row, position], time_us)
-    add_to_buckets(buckets, row, time_us, position)
-
-
-@compile_leaf_kernel
-def add_to_buckets(buckets: RecordArray, row: int, time_us: int, position: int) -> None:
     number = (time_us >> BUCKET_SHIFT) + 1
     index = 0
     while index < BUCKET_COUNT and buckets[row, index]["number"] > number:
@@ -116,9 +99,7 @@ def apply_columns(
         _store_reading(table.slots[sensor], time_us[index] << 8 | quality[index], value[index])
         if table.is_breaker[sensor] and quality[index] == 0:
             row = table.status_index[sensor]
-            _record_position(
-                table.buckets, table.seen_positions, table.position_times_us, row, time_us[index], value[index]
-            )
+            _record_position(table.buckets, table.seen_positions, row, time_us[index], value[index])
 
 
 @compile_leaf_kernel
@@ -134,9 +115,7 @@ def _store_due_readings(table: TableArrays, count: int) -> None:
     for index in range(status_count):
         reading = due[rows[index]]
         row = table.status_index[reading["sensor_index"]]
-        _record_position(
-            table.buckets, table.seen_positions, table.position_times_us, row, reading["stamp"] >> 8, reading["value"]
-        )
+        _record_position(table.buckets, table.seen_positions, row, reading["stamp"] >> 8, reading["value"])
 
 
 @compile_leaf_kernel
@@ -209,18 +188,6 @@ def _add_interval(intervals: Int64Array, gateway: int, from_us: int, until_us: i
     intervals[gateway, first, 1] = until_us
 
 
-@compile_leaf_kernel
-def record_late_batch(batches: Int64Array, time_us: int) -> None:
-    """Insert `time_us` at the front of one gateway's `TableArrays.late_batches`."""
-    sequence_number, end = batches[0, 1] + 1, len(batches) - 1
-    for index in range(len(batches)):
-        if batches[index, 0] >> LATE_BATCH_SHIFT == time_us >> LATE_BATCH_SHIFT:
-            time_us, end = max(time_us, batches[index, 0]), index
-    for index in range(end, 0, -1):
-        batches[index, 0], batches[index, 1] = batches[index - 1, 0], batches[index - 1, 1]
-    batches[0, 0], batches[0, 1] = time_us, sequence_number
-
-
 @compile_kernel
 def create_payload_list() -> Any:
     return List.empty_list(_PAYLOAD_TYPE)
@@ -261,15 +228,6 @@ def add_payload(
             if header["newest_offset_us"] >= 0:
                 batch_time_us = header["base_time_us"] + header["newest_offset_us"]
                 newest_time_us = max(newest_time_us, batch_time_us)
-                times_us, gateway = table.gateway_event_time_us, header["gateway_index"]
-                times_us[gateway, 0] = max(times_us[gateway, 0], batch_time_us)
-                expired_us = area_as_of_us[area] - MAX_READING_AGE_US
-                if header["base_time_us"] < expired_us:
-                    late_us = batch_time_us if batch_time_us < expired_us else header["base_time_us"]
-                    times_us[gateway, 1] = max(times_us[gateway, 1], late_us)
-                    end_us = min(batch_time_us, expired_us)
-                    for step in range((end_us - header["base_time_us"]) // _LATE_STEP_US, -1, -1):
-                        record_late_batch(table.late_batches[gateway], end_us - step * _LATE_STEP_US)
                 if batch_time_us <= area_as_of_us[area]:
                     due_count = _apply_batch(table, payload, offset, 0, area_as_of_us[area], due_count)
                 else:

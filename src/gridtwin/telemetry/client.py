@@ -37,7 +37,7 @@ class FrameClient:
         as_of_us: int,
         previous_cuts: list[bytes],
         timeout_s: float,
-        model_hash: str = "",
+        model_hash: str,
     ) -> FrameSet:
         """Return the frames of `areas`, in their order, at a cut that contains each of `previous_cuts`.
 
@@ -58,7 +58,7 @@ class FrameClient:
             channel=FRAMES_CHANNEL,
         )
         self._latency_s[shard] += 0.1 * (time.monotonic() - start_s - self._latency_s[shard])
-        frames = split_frames(areas, decode_columns(response.columns))
+        frames = split_frames(areas, decode_columns(response.columns, response.reports))
         return FrameSet(frames, response.cut, response.newest_event_time_us, response.arrival_delay_us)
 
     def avoid_hosts(self, hosts: Collection[str]) -> None:

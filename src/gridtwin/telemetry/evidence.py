@@ -1,18 +1,13 @@
 """Derives each breaker's evidence from its sensors' reports and from the intervals that their gateways reported."""
 
-from itertools import groupby
-
 from gridtwin.arrays import BoolArray, IndexArray, Int64Array, RecordArray
 from gridtwin.jit import compile_leaf_kernel
 from gridtwin.model.frame import NO_AGE_US, Evidence
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position
-from gridtwin.telemetry.apply import add_to_buckets
 from gridtwin.telemetry.layout import BUCKET_COUNT, BUCKET_SHIFT, CONFLICT_BIT, TableArrays
 
 CHATTER_CHANGE_COUNT = 6
 """This many changes within MAX_READING_AGE_US are chatter. A trip with two failed recloses has five."""
-RUN_COUNT = CHATTER_CHANGE_COUNT + 1
-"""This many runs of readings with one position determine whether a later reading is chatter."""
 
 _OPEN = int(Position.OPEN)
 _CLOSED = int(Position.CLOSED)
@@ -37,54 +32,6 @@ def _find_changes(buckets: RecordArray, row: int, min_time_us: int) -> tuple[int
                 change_time_us = time_us
             previous_position = key & 3
     return change_count, change_time_us
-
-
-def list_run_starts(buckets: RecordArray) -> tuple[tuple[int, int], ...]:
-    """Return (event time, position) of the first reading of the last RUN_COUNT runs in one sensor's `buckets`."""
-    readings = sorted(
-        (((number - 1) << BUCKET_SHIFT) + offset - 1, position)
-        for number, *offsets in buckets.tolist()
-        for offset, position in zip(offsets, (_OPEN, _OPEN, _CLOSED, _CLOSED), strict=True)
-        if offset
-    )
-    return tuple(next(run) for _, run in groupby(readings, key=lambda reading: reading[1]))[-RUN_COUNT:]
-
-
-@compile_leaf_kernel
-def merge_statuses(
-    table: TableArrays,
-    sensors: Int64Array,
-    times_us: Int64Array,
-    run_starts: Int64Array,
-    buckets: RecordArray,
-    is_unusable: BoolArray,
-) -> None:
-    """Add the table's good readings, of any age, to `times_us`, which has a row of `position_times_us` per sensor.
-
-    `buckets` is a copy of the sensors' buckets, and gets the logged readings of `times_us` and `run_starts`.
-    `is_unusable` gets whether the newest reading is chatter, or has a copy with a flag or another value.
-    """
-    for index in range(len(sensors)):
-        row, stamp = table.status_index[sensors[index]], table.slots[sensors[index]]["stamp"]
-        own, merged = table.position_times_us[row], times_us[index]
-        for position in (_OPEN, _CLOSED):
-            if merged[position]:
-                add_to_buckets(buckets, index, merged[position], position)
-        for run in range(RUN_COUNT):
-            if run_starts[index, run, 0]:
-                add_to_buckets(buckets, index, run_starts[index, run, 0], run_starts[index, run, 1])
-        open_us, closed_us = max(own[_OPEN], merged[_OPEN]), max(own[_CLOSED], merged[_CLOSED])
-        newest_us, other_us = max(open_us, closed_us), min(open_us, closed_us)
-        first_us = newest_us
-        for time_us in (_find_changes(table.buckets, row, other_us + 1)[1] or own[0], merged[0]):
-            if time_us > other_us:
-                first_us = min(first_us, time_us)
-        merged[0], merged[_OPEN], merged[_CLOSED] = first_us, open_us, closed_us
-        is_unusable[index] = newest_us > 0 and (
-            newest_us == other_us
-            or (stamp >> 8 == newest_us and stamp & 0xFF != 0)
-            or _find_changes(buckets, index, newest_us - MAX_READING_AGE_US)[0] >= CHATTER_CHANGE_COUNT
-        )
 
 
 @compile_leaf_kernel

@@ -34,10 +34,6 @@ plus an offset in microseconds, or 0. Minima and maxima do not depend on arrival
 
 INTERVAL_COUNT = 32
 
-LATE_BATCH_COUNT = 8
-LATE_BATCH_SHIFT = 21
-"""Late batches with the same event_time_us >> LATE_BATCH_SHIFT (2.1 s) share a row: the newest one's state has all."""
-
 DUE_DTYPE = np.dtype([("stamp", "<i8"), ("sensor_index", "<u4"), ("value", "<f4")])
 DUE_READING_COUNT = 1024
 """Readings are collected until there are this many, and then stored in their slots."""
@@ -65,21 +61,12 @@ class TableArrays(NamedTuple):
     """Shape (breaker_sensor_count, BUCKET_COUNT): the newest buckets that have a report, newest first."""
     seen_positions: ByteArray
     """For each breaker sensor, the bitwise OR of the positions in its buckets, now or earlier."""
-    position_times_us: Int64Array
-    """Shape (breaker_sensor_count, 3). Columns Position.OPEN and CLOSED have the last report of each, of any age.
-    Column 0 has the first report of the newer position after the other, or a lower bound after reordering."""
     status_index: IndexArray
     """For each sensor, its row in `buckets`, or -1."""
     is_breaker: BoolArray
     is_long_lived: BoolArray
     """Whether a sensor's reading can count for longer than MAX_READING_AGE_US."""
     gateway_sensor_start: IndexArray
-    gateway_event_time_us: Int64Array
-    """For each gateway, the newest event time that is not marked FUTURE, also of an expired reading; and the
-    newest at which a batch begins or ends that had expired when the table got it."""
-    late_batches: Int64Array
-    """Shape (gateway_count, LATE_BATCH_COUNT, 2): the event time and this table's sequence number of the expired
-    batches that arrived last, latest arrival first. No frame depends on it."""
     selected_rows: RecordArray
     """Scratch space for the row numbers in `due_readings`."""
     batch_readings: RecordArray
@@ -154,13 +141,10 @@ class TableLayout:
             create_marks(sensor_count),
             np.zeros((breaker_sensor_count, BUCKET_COUNT), BUCKET_DTYPE),
             np.zeros(breaker_sensor_count, np.uint8),
-            np.zeros((breaker_sensor_count, 3), np.int64),
             self.status_index,
             self.is_breaker,
             self.is_long_lived,
             self.gateway_sensor_start,
-            np.zeros((len(self.gateway_area), 2), np.int64),
-            np.zeros((len(self.gateway_area), LATE_BATCH_COUNT, 2), np.int64),
             np.zeros(DUE_READING_COUNT + MAX_READING_COUNT, np.uint32),
             create_scratch(),
             np.zeros(DUE_READING_COUNT + MAX_READING_COUNT, DUE_DTYPE),

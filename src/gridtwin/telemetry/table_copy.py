@@ -53,13 +53,10 @@ async def copy_table(
         status, old_status = layout.status_index[breakers], old.status_index[source_rows[breakers]]
         table.arrays.buckets[status] = old.buckets[old_status]
         table.arrays.seen_positions[status] = old.seen_positions[old_status]
-        table.arrays.position_times_us[status] = old.position_times_us[old_status]
         gateways = np.arange(*layout.gateway_start[area : area + 2])
         gateways = gateways[layout.catalog.gateway_key[gateways] < len(old_catalog.gateways)]
         old_gateways = old_catalog.gateway_index[layout.catalog.gateway_key[gateways]]
         table.intervals[gateways] = source.intervals[old_gateways]
-        table.arrays.gateway_event_time_us[gateways] = old.gateway_event_time_us[old_gateways]
-        table.arrays.late_batches[gateways] = old.late_batches[old_gateways]
         table.area_as_of_us[area] = source.area_as_of_us[area]
         await asyncio.sleep(0)
     table.newest_event_time_us = source.newest_event_time_us

@@ -9,8 +9,7 @@ from gridtwin.log.entries import Entry
 from gridtwin.model.sensors import Readings, Sensors
 from gridtwin.model.system import Breakers, Partition, Quantities, System
 from gridtwin.telemetry import translation
-from gridtwin.telemetry.apply import record_late_batch
-from gridtwin.telemetry.evidence import merge_statuses
+from gridtwin.telemetry.crew_reports import summaries
 from gridtwin.telemetry.layout import TableLayout
 from gridtwin.telemetry.messages import DigestsRequest, ReadingsRequest
 from gridtwin.telemetry.scan import compute_digests, read_reading_page
@@ -19,14 +18,12 @@ from gridtwin.telemetry.table import TelemetryTable
 
 def warm_up_kernels() -> None:
     translation.warm_up_kernels()
+    summaries.warm_up_kernels()
     layout = TableLayout(create_empty_system())
     table = TelemetryTable(layout, [0], 1)
     table.add_entry(b"")
     table.add_readings(_create_table(Readings, 0))
     table.build_columns([0], 1)
-    logged = np.zeros((0, 3), np.int64), np.zeros((0, 0, 2), np.int64)
-    merge_statuses(table.arrays, np.zeros(0, np.int64), *logged, table.arrays.buckets, np.zeros(0, np.bool_))
-    record_late_batch(np.zeros((1, 2), np.int64), 0)
     entries = [Entry(0, 0, 0, 0, b"")]
     read_reading_page(layout, lambda *_: entries, ReadingsRequest([], 0, 1, 1))
     compute_digests(layout, lambda *_: entries, DigestsRequest([], 0, 1, 1))

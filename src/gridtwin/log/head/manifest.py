@@ -34,6 +34,8 @@ class PartArea(msgspec.Struct, array_like=True):
     """The area has a frame, but most of its gateways are silent or none of its voltages is known."""
     checkpoint: bytes | PartRef = b""
     """See `estimation.checkpoints`. While the worker could not read the previous one, the part that has it."""
+    crew_reports: bytes = b""
+    """See `telemetry.crew_reports.stored`. If `checkpoint` is a part, that has these too."""
 
 
 class Part(msgspec.Struct):

@@ -1,6 +1,7 @@
-"""A crew report that newer readings have contradicted."""
+"""Crew reports on a cluster of real processes: late evidence, restarts, failovers and model changes."""
 
 import asyncio
+import json
 from dataclasses import replace
 from types import SimpleNamespace
 
@@ -10,19 +11,25 @@ import pytest
 from gridtwin.client.gateway import GatewayClient
 from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.initialization import get_profile_path
-from gridtwin.estimation.local import estimate_frames
 from gridtwin.model.assembly import build_system
-from gridtwin.model.frame import NO_AGE_US, Evidence
+from gridtwin.model.frame import Evidence
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position, SensorKind
 from gridtwin.model.state import Label, Reason
 from gridtwin.model.times import get_system_time_us, parse_time
-from gridtwin.pipeline.overruling import Overruler, find_contradictions
-from gridtwin.protocol.overrides import Override
 from gridtwin.runtime.profile import load_gateway_profiles, load_profile
 from gridtwin.telemetry.layout import STATUS_LOOKBACK_US
-from tests.estimation.support import AS_OF_US, create_case, create_system, find_meshed_branches, replace_branches
-from tests.history.support import create_supervisor, get_whole_state, send_readings, wait_for_complete_version
+from gridtwin.verification.model_edits import EditedModel
+from tests.estimation.support import create_case
+from tests.history.support import (
+    create_supervisor,
+    deliver_readings,
+    get_whole_state,
+    send_readings,
+    wait_for_complete_version,
+)
 from tests.polling import TIMEOUT_S
+from tests.rollout.support import run_command, save_model
+from tests.support.cluster_time import wait_until_expired, wait_until_time
 
 
 async def test_a_contradicted_report_returns_neither_in_an_outage_nor_after_a_restart(small_system, tmp_path):
@@ -100,7 +107,7 @@ async def test_a_reported_operation_overrules_an_earlier_report(site):
 async def test_an_operation_that_arrives_late_overrules_an_earlier_report(site):
     times_us = np.repeat(get_system_time_us() + np.array([0, 100_000]), len(site.sensors))
     values = np.repeat(np.array([Position.OPEN, Position.CLOSED], float), len(site.sensors))
-    await asyncio.sleep(6)
+    await wait_until_expired(site.client, times_us[-1])
     version = await send_readings(site.supervisor, site.system, np.tile(site.sensors, 2), times_us, values)
     assert get_whole_state(await site.client.get_update(version=version)).breakers[0]["label"] == Label.UNKNOWN
     async with asyncio.timeout(TIMEOUT_S):
@@ -113,19 +120,19 @@ async def test_an_operation_before_a_long_restart_overrules_an_earlier_report(si
     processes.stop(["sequencer-0"])
     times_us = np.repeat(get_system_time_us() + np.array([0, 100_000]), len(site.sensors))
     values = np.repeat(np.array([Position.OPEN, Position.CLOSED], float), len(site.sensors))
-    sending = asyncio.create_task(
-        send_readings(site.supervisor, site.system, np.tile(site.sensors, 2), times_us, values)
-    )
-    await asyncio.sleep(STATUS_LOOKBACK_US / 1e6 + 3)
+    await deliver_readings(site.supervisor, site.system, np.tile(site.sensors, 2), times_us, values)
+    await wait_until_time(times_us[-1] + STATUS_LOOKBACK_US + 3_000_000)
     processes.stop(log_names)
     processes.start([*log_names, "sequencer-0"])
-    assert get_whole_state(await site.client.get_update(version=await sending)).breakers[0]["label"] == Label.UNKNOWN
+    version = await wait_for_complete_version(site.supervisor)
+    assert get_whole_state(await site.client.get_update(version=version)).breakers[0]["label"] == Label.UNKNOWN
 
 
-async def send_analog_readings(site, time_us):
-    sensors = np.flatnonzero(site.system.sensors.kind != SensorKind.BREAKER)
+async def send_analog_readings(site, time_us, kind=None):
+    kinds = site.system.sensors.kind
+    sensors = np.flatnonzero(kinds != SensorKind.BREAKER if kind is None else kinds == kind)
     values = create_case(site.system).value[sensors]
-    await send_readings(site.supervisor, site.system, sensors, np.full(len(sensors), time_us), values)
+    await deliver_readings(site.supervisor, site.system, sensors, np.full(len(sensors), time_us), values)
 
 
 async def report_loaded_breaker_open(site):
@@ -137,21 +144,10 @@ async def report_loaded_breaker_open(site):
     return breaker
 
 
-async def wait_until_overruled(site, timeout_s=TIMEOUT_S):
-    async with asyncio.timeout(timeout_s):
+async def wait_until_overruled(site):
+    async with asyncio.timeout(TIMEOUT_S):
         while not (await site.client.list_overrides())[-1].overruled_at:
             await asyncio.sleep(0.2)
-
-
-async def test_flows_that_arrive_late_overrule_only_a_wrong_report(site):
-    await site.client.report_breaker(site.sensor_ids[0], "closed", reason="seen on site", duration_s=3600)
-    breaker, time_us = await report_loaded_breaker_open(site), get_system_time_us() + 500_000
-    await asyncio.sleep(7)
-    await send_analog_readings(site, time_us)
-    await wait_until_overruled(site)
-    await wait_for_complete_version(site.supervisor)
-    breakers = get_whole_state(await site.client.get_update()).breakers
-    assert (breakers[breaker]["label"], breakers[0]["reason"]) == (Label.UNKNOWN, Reason.OVERRIDE)
 
 
 async def test_a_disputed_report_applies_in_an_outage_only_if_the_sensor_is_suppressed(site):
@@ -163,45 +159,6 @@ async def test_a_disputed_report_applies_in_an_outage_only_if_the_sensor_is_supp
     assert row["position"] == Position.OPEN
 
 
-@pytest.mark.parametrize(("report_age_s", "expected_count"), [(60, 2), (0, 0)])
-async def test_newer_flows_overrule_reports_although_they_do_not_tell_the_open_end(report_age_s, expected_count):
-    charged = create_system(120, 1)
-    zeros = np.zeros(len(charged.grid.branches))
-    system = build_system(
-        replace_branches(charged.grid, from_susceptance_pu=zeros, to_susceptance_pu=zeros), charged.sensors, 1
-    )
-    branch = int(find_meshed_branches(system, False, 1)[0])
-    case = create_case(system, open_ends=[(branch, 0), (branch, 1)])
-    rows = [case.find_breaker(branch, side) for side in (0, 1)]
-    times_us = AS_OF_US - report_age_s * 10**6, AS_OF_US + 10**9
-    reports = [
-        Override("breaker_position", int(system.breakers.sensor_index[row]), "a", "b", *times_us, "closed")
-        for row in rows
-    ]
-    (frame,) = case.get_frames()
-    for name, value in (
-        ("evidence", Evidence.OVERRIDE),
-        ("position", Position.CLOSED),
-        ("override_position", Position.CLOSED),
-    ):
-        frame.breakers[name][rows] = value
-    state = estimate_frames(system, [frame], AS_OF_US)
-    assert state.breakers["label"][rows].tolist() == [Label.UNKNOWN] * 2
-    appended = []
-
-    class Store:
-        async def list_sensor_overrides(self, sensor_index, as_of_us):
-            return [report for report in reports if report.sensor_index == sensor_index]
-
-        async def append_override(self, override):
-            appended.append(override)
-
-    earlier_tasks = asyncio.all_tasks()
-    Overruler(lambda _: Store()).review_states(system, AS_OF_US, {0: frame}, {0: state})
-    await asyncio.gather(*(asyncio.all_tasks() - earlier_tasks))
-    assert [override.overruled_at_us for override in appended] == [AS_OF_US] * expected_count
-
-
 async def test_late_flows_of_gateways_with_timely_heartbeats_overrule_a_report(site):
     await report_loaded_breaker_open(site)
     time_us = get_system_time_us() + 100_000
@@ -210,49 +167,96 @@ async def test_late_flows_of_gateways_with_timely_heartbeats_overrule_a_report(s
         async with GatewayClient.from_profile(
             gateway_id, profile, spool_directory=None, flush_interval_s=None
         ) as client:
-            for _ in range(14):
+            while get_system_time_us() < time_us + MAX_READING_AGE_US + 2_000_000:
                 await asyncio.sleep(0.5)
                 client.submit_encoded(b"", now_us := get_system_time_us(), now_us)
 
     profiles = load_gateway_profiles(get_profile_path(site.supervisor.config_path, "gateways"))
     await asyncio.gather(*(send_heartbeats(*item) for item in profiles.items()))
     await send_analog_readings(site, time_us)
-    await wait_until_overruled(site, timeout_s=10)
+    await wait_until_overruled(site)
 
 
 async def test_flows_before_a_long_restart_overrule_an_earlier_report(site):
     processes, log_names = site.supervisor.processes, [node.name for node in site.supervisor.config.get_nodes("log")]
     await report_loaded_breaker_open(site)
     processes.stop(["sequencer-0"])
-    sending = asyncio.create_task(send_analog_readings(site, get_system_time_us()))
-    await asyncio.sleep(STATUS_LOOKBACK_US / 1e6 + 3)
+    await send_analog_readings(site, time_us := get_system_time_us())
+    await wait_until_time(time_us + STATUS_LOOKBACK_US + 3_000_000)
     processes.stop([*log_names, "history-0"])
     processes.start([*log_names, "history-0", "sequencer-0"])
-    await sending
-    await wait_until_overruled(site, timeout_s=15)
+    await wait_until_overruled(site)
 
 
-async def test_late_flows_of_gateways_with_a_newer_reading_overrule_a_report(site):
+@pytest.mark.parametrize("trigger", [None, "restart"])
+async def test_late_flows_of_gateways_with_a_newer_reading_overrule_a_report(site, trigger):
     await report_loaded_breaker_open(site)
-    time_us, sensors = get_system_time_us() + 100_000, np.flatnonzero(site.system.sensors.kind == SensorKind.VOLTAGE_PU)
-    await asyncio.sleep(7)
-    times_us, values = np.full(len(sensors), get_system_time_us()), create_case(site.system).value[sensors]
-    await send_readings(site.supervisor, site.system, sensors, times_us, values)
+    await wait_until_expired(site.client, time_us := get_system_time_us() + 100_000)
+    await send_analog_readings(site, voltage_time_us := get_system_time_us(), SensorKind.VOLTAGE_PU)
+    if trigger:
+        await wait_until_expired(site.client, voltage_time_us)
+        site.supervisor.processes.stop(
+            names := [f"log-{shard}-2" for shard in range(site.supervisor.config.shard_count)]
+        )
+        site.supervisor.processes.start(names)
+        await asyncio.to_thread(site.supervisor.wait_until_ready)
     await send_analog_readings(site, time_us)
     await wait_until_overruled(site)
 
 
-@pytest.mark.parametrize("is_open", [False, True])
-def test_a_status_change_overrules_a_report_unless_flows_without_claims_confirm_it(is_open):
-    system = create_system(120, 1)
-    branch = int(find_meshed_branches(system, False, 1)[0])
-    case = create_case(system, open_ends=[(branch, 0)] * is_open)
-    (frame,), row = case.get_frames(), case.find_breaker(branch, 0)
-    frame.gateway_age_us[:] = NO_AGE_US
-    names = ["evidence", "position", "sensor_position", "override_position", "change_age_us"]
-    frame.breakers[names][row] = Evidence.CONFLICT, Position.OPEN, Position.OPEN, Position.CLOSED, 100_000
-    contradictions = find_contradictions(system, 0, frame, estimate_frames(system, [frame], AS_OF_US))
-    assert any(item.is_final for item in contradictions) == is_open
+@pytest.mark.parametrize("offset_s", [0, 6])
+async def test_late_voltages_keep_a_report_and_hide_no_flows_that_arrive_after_them(site, offset_s):
+    breaker, time_us = await report_loaded_breaker_open(site), get_system_time_us() + 100_000
+    await wait_until_expired(site.client, time_us + offset_s * 10**6)
+    await send_analog_readings(site, time_us + offset_s * 10**6, SensorKind.VOLTAGE_PU)
+    await wait_until_applied(site, breaker)
+    await send_analog_readings(site, time_us)
+    await wait_until_overruled(site)
+
+
+async def test_late_flows_from_before_a_model_change_overrule_a_report(site, tmp_path):
+    await report_loaded_breaker_open(site)
+    time_us, grid = get_system_time_us() + 100_000, site.system.grid
+    await wait_until_expired(site.client, time_us)
+    model = EditedModel(grid, site.system.sensors).add_open_line(10**6, *grid.buses.id[[0, -1]].tolist())
+    path = save_model(model, tmp_path / "next")
+    status, output = await run_command("model", "apply", site.supervisor.config_path, "--model", path)
+    assert status == 0, output
+    await send_analog_readings(site, time_us)
+    await wait_until_overruled(site)
+
+
+async def wait_until_applied(site, breaker):
+    """Return once a version from after this call rests on the breaker's report."""
+    await wait_for_complete_version(site.supervisor)
+    async with asyncio.timeout(TIMEOUT_S):
+        while get_whole_state(await site.client.get_update()).breakers["reason"][breaker] != Reason.OVERRIDE:
+            await asyncio.sleep(0.1)
+
+
+async def test_late_flows_withhold_a_report_until_a_history_node_has_reviewed_them(site):
+    """Y210. The report on breaker 0 is correct, and the other is not."""
+    processes, names = site.supervisor.processes, [node.name for node in site.supervisor.config.get_nodes("history")]
+    await site.client.report_breaker(site.sensor_ids[0], "closed", reason="seen on site", duration_s=3600)
+    breaker, time_us = await report_loaded_breaker_open(site), get_system_time_us() + 100_000
+    await wait_until_applied(site, breaker)
+    processes.stop(names)
+    await wait_until_expired(site.client, time_us)
+    await send_analog_readings(site, time_us)
+    for restarted_names in ([], ["worker-0"]):
+        processes.stop(restarted_names)
+        processes.start(restarted_names)
+        update = await site.client.get_update(version=await wait_for_complete_version(site.supervisor))
+        assert get_whole_state(update).breakers["label"][[0, breaker]].tolist() == [Label.UNKNOWN] * 2
+    processes.start(names)
+    await wait_until_overruled(site)
+    await wait_until_applied(site, 0)
+    state = json.loads(
+        await site.client.export_past_state(update.as_of_us - 1, (await site.client.get_status()).version)
+    )
+    labels = {item["id"]: item["position"]["label"] for item in state["breakers"]}
+    breaker_ids = site.system.sensors.id[site.system.breakers.sensor_index[[0, breaker]]]
+    assert [labels[item.decode()] for item in breaker_ids] == ["inferred", "unknown"]
 
 
 async def test_a_failing_contact_does_not_overrule_a_report_that_flows_confirm(site):
@@ -265,7 +269,6 @@ async def test_a_failing_contact_does_not_overrule_a_report_that_flows_confirm(s
         values[(system.sensors.kind == SensorKind.BREAKER) & (system.sensor_target_index == breaker)] = position
         await send_readings(site.supervisor, system, sensors, np.full(len(sensors), get_system_time_us()), values)
     assert not (await site.client.list_overrides())[-1].overruled_at
-    await asyncio.sleep(6)  # The flows expire.
-    await wait_for_complete_version(site.supervisor)
+    await wait_until_expired(site.client, get_system_time_us())
     assert not (await site.client.list_overrides())[-1].overruled_at
     assert get_whole_state(await site.client.get_update()).breakers[breaker]["label"] == Label.UNKNOWN

@@ -1,0 +1,1 @@
+"""Decides which crew reports a version applies. `core` has the rules."""

@@ -1,0 +1,43 @@
+"""The states of an area's crew reports, as a version stores them."""
+
+import contextlib
+from collections.abc import Collection, Iterable
+
+import msgspec
+
+from gridtwin.errors import DataDeletedError
+from gridtwin.log.head.manifest import Manifest, PartRef, decode_record, encode_record
+from gridtwin.model.system import System
+from gridtwin.telemetry.crew_reports.core import ReportId, ReportState
+from gridtwin.telemetry.crew_reports.watches import list_former_areas
+from gridtwin.versions.reader import VersionReader
+
+
+class _AreaStates(msgspec.Struct, array_like=True):
+    states: list[ReportState]
+
+
+def encode_states(states: Collection[ReportState]) -> bytes:
+    return encode_record(_AreaStates(list(states))) if states else b""
+
+
+def decode_states(data: bytes) -> list[ReportState]:
+    """An area without reports has no data, like every area in a version of release 0.4.0 or earlier."""
+    return decode_record(data, _AreaStates).states if data else []
+
+
+async def read_states(
+    reader: VersionReader, manifest: Manifest, system: System, breakers: Iterable[tuple[int, int]]
+) -> dict[ReportId, ReportState]:
+    """Return the states in `manifest` for `breakers`, given by their key and their area in `system`, among others.
+
+    A state is in its breaker's area or, just after a move, still in an earlier one. Of several, the newest counts.
+    """
+    areas = {item for key, area in breakers for item in (area, *list_former_areas(system, key))}
+    states: list[ReportState] = []
+    for record in await reader.read_areas(manifest, sorted(areas)):
+        with contextlib.suppress(DataDeletedError):  # The area's worker has then begun without states too.
+            while isinstance(record.checkpoint, PartRef):
+                record = next(item for item in await reader.read_part(record.checkpoint) if item.area == record.area)
+            states += decode_states(record.crew_reports)
+    return {state.id: state for state in sorted(states, key=lambda state: state.as_of_us)}
