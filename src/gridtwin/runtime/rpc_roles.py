@@ -74,17 +74,16 @@ SENDER_ROLES: dict[str, tuple[Role, ...]] = {
     # Served by log nodes: ingest.
     "ConnectionsRequest": ("api",),
     "EarlierBatches": ("log",),
-    "OverrideRequest": ("log", "api", "worker", "sequencer", "history"),
+    "OverrideRequest": ("api", "sequencer"),
     "UsageNotice": ("log",),
     # Served by log nodes: telemetry.
     "DigestsRequest": ("log", "api"),
-    "EventTimesRequest": ("history",),
     "FramesRequest": _DATA_NODES,
     "IntervalsRequest": _DATA_NODES,
     "LagNotice": ("log",),
     "OverridesRequest": _DATA_NODES,
     "ReadingsRequest": _DATA_NODES,
-    "ReportEvidenceRequest": ("log",),
+    "SummaryRequest": ("worker", "history"),
     "WatermarkRequest": _DATA_NODES,
     # Served by log nodes: history.
     "IndexSegments": ("history",),
@@ -120,6 +119,7 @@ SENDER_ROLES: dict[str, tuple[Role, ...]] = {
     "GetSeries": ("api",),
     "ListBreakerEvents": ("api",),
     "ListChanges": ("api",),
+    "ReviewRequest": ("worker",),
     # Served by what-if nodes.
     "CancelWhatIf": ("api",),
     "ForgetWhatIf": ("api",),
