@@ -37,7 +37,7 @@ let isBehindProxy = false;
 let connectionCount = 0;
 let socket = null; // Set from the Welcome until the connection closes.
 let wireIndices = null;
-let sensorTableHash = null;
+let tableHashes = {}; // With them, a node refuses the connection if a wire index has got another meaning.
 let readings = [];
 let isInputOpen = true;
 let nextBatchId = 1;
@@ -165,7 +165,7 @@ function encodeControl(type, fields) {
 
 function encodeHello() {
   const hello = { gateway_id: gatewayId, credential, needs_sensors: !wireIndices, time_us: Date.now() * 1000 };
-  return encodeControl(HELLO, { ...hello, sensor_table_hash: sensorTableHash });
+  return encodeControl(HELLO, { ...hello, ...tableHashes });
 }
 
 function encodeBatch(batchId, fromUs, untilUs) {
@@ -247,7 +247,7 @@ function handleMessage(connection, dialled, message) {
     if (!wireIndices) startReading();
     if (content.sensors) {
       wireIndices = new Map(content.sensors.ids.map((sensorId, index) => [sensorId, index]).filter(([id]) => id));
-      sensorTableHash = content.sensor_table_hash;
+      tableHashes = { sensor_table_hash: content.sensor_table_hash, definitions_hash: content.definitions_hash };
     }
   } else if (type === CLOCK_RESPONSE) {
     handleClusterTime(connection, content.time_us);

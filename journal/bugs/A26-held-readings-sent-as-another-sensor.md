@@ -1,6 +1,6 @@
 # A26: after a restore, held readings were stored for another sensor
 
-**Found by** an independent, model-run test of the administrator's tools, as a lead from [R32](R32-corrected-sensor-held-after-restore.md).
+**Found by** an independent, model-run test of the administrator's tools, as a lead from R32.
 
 **Symptom.** A gateway had spooled readings of a sensor that was then redefined. The restored cluster gave that wire index to another sensor, and
 stored the readings for it. That sensor's own readings stayed in the spool.
@@ -13,4 +13,4 @@ stored the readings for it. That sensor's own readings stayed in the spool.
 
 **Cost.** One more field in `gateway.json`, which earlier releases ignore.
 
-**Remains.** Two definitions of one ID still look alike, and so do the cluster's empty entries. That is R32.
+**Remains.** Two definitions of one ID still look alike, and so do the cluster's empty entries. That was R32; see [sensor definitions](../sensor-definitions.md), which replaced this fix.

@@ -32,11 +32,13 @@ async def test_a_gateway_with_a_later_sensor_table_delivers_its_readings(small_s
     profile = load_gateway_profiles(get_profile_path(config_path, "gateways"))[gateway_id]
     start_us, gaps = get_system_time_us(), []
 
-    async def add_sensors(*sensor_ids):
+    async def add_sensors(*sensor_ids, kind=SensorKind.VOLTAGE_PU):
         model, bus_id = EditedModel(small_system.grid, sensors), small_system.grid.buses.id[sensors.element_index[row]]
         for added_id in sensor_ids:
-            model = model.add_sensor(added_id, gateway_id, SensorKind.VOLTAGE_PU, bus_id, 0.01)
-        await require_command("model", "apply", config_path, "--model", save_model(model, tmp_path / sensor_ids[0]))
+            model = model.add_sensor(added_id, gateway_id, kind, bus_id, 0.01)
+        await require_command(
+            "model", "apply", config_path, "--model", save_model(model, tmp_path / f"{sensor_ids[0]}-{kind}")
+        )
 
     async def read_values(sensor_id):
         async with OperatorClient(get_profile_path(config_path, "viewer"), timeout_s=TIMEOUT_S) as client:
@@ -50,6 +52,7 @@ async def test_a_gateway_with_a_later_sensor_table_delivers_its_readings(small_s
         with Supervisor(config_path) as supervisor:
             await asyncio.to_thread(supervisor.wait_until_ready)
             await require_command("backup", config_path, tmp_path / "backup")
+            await add_sensors("added", kind=SensorKind.ANGLE_DEG)  # Only its correction is repeated.
             await add_sensors("added")
             await gateway.__aenter__()
         gateway.report(sensor_id, 1.0)

@@ -7,17 +7,16 @@ from msgspec.structs import replace
 from gridtwin.client.gateway_translation import Translation
 from gridtwin.client.spool import Spool
 from gridtwin.client.spool_records import SpoolRecord
-from gridtwin.model.catalog import PointCatalog
+from gridtwin.ingest.points import GatewayPoints
 from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol.batch import READING_DTYPE, create_batches
 from gridtwin.protocol.gateway import SensorTable
-from gridtwin.protocol.sensor_table import create_sensor_table
 from tests.ingest.harness import wait_until
 from tests.telemetry.support import create_system, get_gateway, get_wire_index
 
 
 def get_cluster_table():
-    return create_sensor_table(PointCatalog(create_system()), get_gateway("gw-a"))
+    return GatewayPoints(create_system()).create_table(get_gateway("gw-a"))
 
 
 def write_spool(directory, sensors, values):
@@ -65,20 +64,42 @@ async def test_sensors_that_were_added_in_another_order_keep_their_readings(shar
         assert (set(shard.read_values("p2")), set(shard.read_values("p3"))) == ({2.0, 4.0}, {3.0})
 
 
+def create_table(entries, has_definitions):
+    """An entry is an ID and a digit for its meaning. It is empty if a later entry has that ID."""
+    ids = [
+        entry[0] * all(later[0] != entry[0] for later in entries[index + 1 :]) for index, entry in enumerate(entries)
+    ]
+    return SensorTable(ids, [], [], entries * has_definitions)
+
+
 @pytest.mark.parametrize(
-    ("own", "cluster", "keeps_indices", "expected_ids", "expected_targets"),
+    ("own", "cluster", "has_definitions", "keeps_indices", "expected_ids", "expected_targets"),
     [
-        (["a", "b"], ["a"], False, ["a", "b"], [0, None]),
-        (["a", "b"], ["a", "c"], False, ["a", "b", "c"], [0, None, 1]),
-        (["a", "b", "c"], ["a", "c", "b"], False, ["a", "b", "c"], [0, 2, 1]),
-        (["a", "b", "c"], ["a", "c", "b"], True, ["a", "b", "c"], [0, None, None]),
-        (["a", "", "b"], ["a", "b"], False, ["a", "", "b"], [0, 1, None]),  # "b" has got another meaning.
-        (["a", "b", "c"], ["a", "", "b"], False, ["a", "", "c", "b"], [0, 1, None, 2]),
-        (["a", "b"], ["a", "", "c"], False, ["a", "b", "c"], [0, None, 2]),
+        *(
+            (own, cluster, has_definitions, *expected)
+            for own, cluster, *expected in [
+                ("a b", "a", False, ["a", "b"], [0, None]),
+                ("a b", "a c", False, ["a", "b", "c"], [0, None, 1]),
+                ("a b c", "a c b", False, ["a", "b", "c"], [0, 2, 1]),
+                ("a b c", "a c b", True, ["a", "b", "c"], [0, None, None]),
+            ]
+            for has_definitions in (False, True)
+        ),
+        ("a b1 b2", "a b1", True, False, ["a", "", "b"], [0, 1, None]),
+        ("a b1 b2", "a b2", True, False, ["a", "", "b"], [0, None, 1]),  # Only the correction was repeated.
+        ("a b1 c", "a b1 b2", True, False, ["a", "", "c", "b"], [0, 1, None, 2]),
+        ("a b1", "a b2", True, False, ["a", "", "b"], [0, None, 1]),
+        ("a b", "a c1 c2", True, False, ["a", "b", "c"], [0, None, 2]),
+        # A spool of release 0.4.0 cannot tell the first two of those apart.
+        ("a b1 b2", "a b1", False, False, ["a", "", "b"], [0, None, None]),
+        ("a b1 c", "a b1 b2", False, False, ["a", "b", "c"], [0, None, None]),
     ],
 )
-def test_no_reading_is_sent_as_another_sensor(own, cluster, keeps_indices, expected_ids, expected_targets):
-    translation = Translation(SensorTable(own, [], []), SensorTable(cluster, [], []), keeps_indices)
+def test_no_reading_is_sent_as_another_sensor(
+    own, cluster, has_definitions, keeps_indices, expected_ids, expected_targets
+):
+    tables = create_table(own.split(), has_definitions), create_table(cluster.split(), True)
+    translation = Translation(*tables, keeps_indices)
     assert (translation.is_identity, translation.sensors.ids) == (False, expected_ids)
     for index, target in enumerate(expected_targets):
         known, unknown = translation.split_batch(create_batches(index, 1, 0.0)[0])
@@ -89,15 +110,35 @@ def test_no_reading_is_sent_as_another_sensor(own, cluster, keeps_indices, expec
 async def test_the_readings_of_an_emptied_wire_index_are_not_sent_as_another_sensor(shard):
     table, index = get_cluster_table(), get_wire_index("p3")
     # After the backup, "added" had the wire index that the restored cluster has given to "p3", and then a new one.
-    ids = [*table.ids[:index], "added", *table.ids[index + 1 :]]
-    write_spool(shard.spool_directory, replace(table, ids=ids), {"p1": 1.0, "added": 2.0})
+    ids, definitions = ([*items[:index], "added", *items[index + 1 :]] for items in (table.ids, table.definitions))
+    write_spool(shard.spool_directory, replace(table, ids=ids, definitions=definitions), {"p1": 1.0, "added": 2.0})
     ids[index] = ""
+    later = replace(table, ids=[*ids, "added", "p3"], definitions=[*definitions, "redefined", table.definitions[index]])
     for value in (3.0, 4.0):
         client = shard.create_client(spool_directory=shard.spool_directory)
         if value == 3.0:
-            client._adopt_sensors(client._buffer, replace(table, ids=[*ids, "added", "p3"]), get_system_time_us())
+            client._adopt_sensors(client._buffer, later, get_system_time_us())
         async with client:
             client.report("p1", value)
             client.report("p3", value)
             await wait_until(lambda value=value: {1.0, value} <= set(shard.read_values("p1")))
         assert set(shard.read_values("p3")) == {3.0, value}
+
+
+async def test_a_table_of_release_0_4_0_gains_its_definitions(shard):
+    table = get_cluster_table()
+    write_spool(shard.spool_directory, replace(table, definitions=[]), {"p1": 1.0})
+    async with shard.create_client(spool_directory=shard.spool_directory) as client:
+        await wait_until(lambda: shard.read_values("p1"))
+    assert client._spool.sensors == table
+
+
+async def test_an_equal_table_with_another_definition_holds_only_that_sensor(shard):
+    table, index = get_cluster_table(), get_wire_index("p3")
+    definitions = [*table.definitions[:index], "another bus", *table.definitions[index + 1 :]]
+    write_spool(shard.spool_directory, replace(table, definitions=definitions), {"p1": 1.0, "p3": 2.0})
+    async with shard.create_client(spool_directory=shard.spool_directory) as client:
+        await wait_until(lambda: shard.read_values("p1"))
+        client.report("p3", 3.0)
+        await wait_until(lambda: shard.read_values("p3"))
+    assert set(shard.read_values("p3")) == {3.0}

@@ -8,7 +8,6 @@ import pytest
 
 from gridtwin.api import renderer
 from gridtwin.client.gateway import GatewayClient
-from gridtwin.client.gateway_translation import Translation
 from gridtwin.cluster.initialization import get_profile_path, initialize_cluster
 from gridtwin.cluster.layout import Layout
 from gridtwin.cluster.supervisor import Supervisor
@@ -19,7 +18,6 @@ from gridtwin.log.blobs import PutBlob
 from gridtwin.log.catalog import MAX_TIME_US
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.times import get_system_time_us, parse_time
-from gridtwin.protocol.gateway import SensorTable
 from gridtwin.runtime.config import EstimationConfig
 from gridtwin.runtime.config_file import load_config
 from gridtwin.runtime.profile import load_gateway_profiles
@@ -95,12 +93,6 @@ async def test_a_later_gateway_connects_after_a_restore(restored_cluster):
     except (GridtwinError, TimeoutError) as error:
         refusal = error
     assert refusal is None
-
-
-@mark_open_bug("R32: a gateway cannot tell a corrected sensor of the restored cluster from its earlier meaning")
-def test_a_sensor_that_was_corrected_after_the_backup_is_delivered():
-    own, cluster = SensorTable(["a", "", "corrected"], [], []), SensorTable(["a", "corrected"], [], [])
-    assert Translation(own, cluster, keeps_indices=False).unknown_ids == []
 
 
 @mark_open_bug("C6: good readings from the wrong time keep the as-of time from going back", strict=False)

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any, Self
 
 import structlog
+from msgspec.structs import replace
 
 from gridtwin.client.gateway_addresses import AddressBook
 from gridtwin.client.gateway_clock import (
@@ -124,7 +125,8 @@ class GatewayClient:
         self._on_gap = on_gap
         self._spool = None if spool_directory is None else Spool(Path(spool_directory), gateway_id)
         sensors = self._spool.sensors if self._spool else None
-        self._former_ids = self._spool.former_ids if self._spool else {}
+        self._restore_id = ""
+        """Of the first Welcome. Without a sensor table, only this shows a node that the wire indices are its own."""
         self._buffer = None if sensors is None else ReadingBuffer(sensors, self._clock.time_us)
         if self._spool is not None and self._buffer is not None:
             restore_repetitions(self._spool.repetitions_path, self._buffer)
@@ -439,22 +441,28 @@ class GatewayClient:
         self.flush()
 
     def _create_hello(self, channel: wire.Channel) -> wire.Hello:
-        needs_sensors = self._buffer is None and (self._flush_interval_s is not None or self._spool is not None)
-        table_hash = None if self._buffer is None else self._buffer.sensor_table_hash
-        if (translation := self._delivery.translation) is not None:
-            table_hash = translation.cluster_table_hash
-        # Only the Welcome of the live channel sets the translation.
-        sensor_id = next(filter(None, self._buffer.sensors.ids), None) if self._buffer is not None else None
-        sensor_id = sensor_id if channel == "live" else None
-        time_us = self._clock.read_time_us()
-        return wire.Hello(self.gateway_id, self._credential, channel, needs_sensors, table_hash, time_us, sensor_id)
+        hello = wire.Hello(self.gateway_id, self._credential, channel, time_us=self._clock.read_time_us())
+        if (buffer := self._buffer) is None:
+            needs_sensors = self._flush_interval_s is not None or self._spool is not None
+            return replace(hello, needs_sensors=needs_sensors, restore_id=self._restore_id)
+        hashes = buffer.sensor_table_hash, buffer.definitions_hash
+        table_hash, definitions_hash = (
+            translation.cluster_hashes if (translation := self._delivery.translation) else hashes
+        )
+        hello = replace(hello, sensor_table_hash=table_hash, definitions_hash=definitions_hash)
+        if channel == "replay":  # Only the Welcome of the live channel sets the translation.
+            return hello
+        sensor_id = next(filter(None, buffer.sensors.ids), None)
+        return replace(hello, needs_sensors=definitions_hash is None, cached_sensor_id=sensor_id)
 
     def _adopt_sensors(self, buffer: ReadingBuffer, sensors: wire.SensorTable, now_us: int) -> None:
-        previous = self._delivery.translation
-        if previous is not None and previous.cluster_table_hash == sensors.compute_hash():
+        previous, hashes = (
+            self._delivery.translation,
+            (sensors.compute_hash(), wire.hash_definitions(sensors.definitions)),
+        )
+        if previous is not None and previous.cluster_hashes == hashes:
             return
-        translation = Translation(buffer.sensors, sensors, self._flush_interval_s is None, self._former_ids)
-        self._former_ids = translation.former_ids
+        translation = Translation(buffer.sensors, sensors, self._flush_interval_s is None)
         buffer.set_sensors(translation.sensors, now_us)
         if not translation.is_identity and (unknown_ids := translation.unknown_ids):
             logger.error("sensors_not_in_model", gateway_id=self.gateway_id, sensor_ids=unknown_ids[:10])
@@ -464,7 +472,7 @@ class GatewayClient:
             self._announce_gap()
 
     def _handle_welcome(self, welcome: wire.Welcome) -> None:
-        now_us = self._advance_time()
+        now_us, self._restore_id = self._advance_time(), self._restore_id or welcome.restore_id
         if welcome.sensors is not None and self._buffer is not None:
             self._adopt_sensors(self._buffer, welcome.sensors, now_us)
         if self._buffer is None and welcome.sensors is not None:
@@ -486,7 +494,7 @@ class GatewayClient:
     def _write_sensors(self) -> None:
         if self._spool is not None and self._buffer is not None:
             try:
-                self._spool.save_sensors(self._buffer.sensors, self._former_ids)
+                self._spool.save_sensors(self._buffer.sensors)
             except OSError as error:
                 logger.error("sensor_table_not_saved", error=str(error))
                 self._next_save_s = time.monotonic() + SAVE_RETRY_DELAY_S

@@ -18,7 +18,7 @@ from gridtwin.protocol.batch import (
     Batch,
     create_batches,
 )
-from gridtwin.protocol.gateway import SensorTable
+from gridtwin.protocol.gateway import SensorTable, hash_definitions
 
 REPETITION_DELAY_US = 1_000_000
 """A repetition has an event time this far in the past, because a later change may not have been reported yet."""
@@ -92,6 +92,7 @@ class ReadingBuffer:
         """A later table keeps every wire index of an earlier one, so the buffered readings stay valid."""
         self.sensors = sensors
         self.sensor_table_hash = sensors.compute_hash()
+        self.definitions_hash = hash_definitions(sensors.definitions)
         self._wire_indices = {sensor_id: index for index, sensor_id in enumerate(sensors.ids) if sensor_id}
         self._breakers = frozenset(sensors.breakers)
         self._on_change_breakers = frozenset(sensors.on_change_breakers)

@@ -50,9 +50,11 @@ class BranchKeys:
     resistance_pu: FloatArray = field(default_factory=create_undeclared_column)
     reactance_pu: FloatArray = field(default_factory=create_undeclared_column)
     """Of a retired branch, as it was last; otherwise NaN."""
+    circuit_id: FloatArray = field(default_factory=create_undeclared_column)
+    """What `list_circuit_ids` gave when the key was created. NaN in a first model, and in one of release 0.4.0."""
 
     def __post_init__(self) -> None:
-        for name in ("resistance_pu", "reactance_pu"):
+        for name in ("resistance_pu", "reactance_pu", "circuit_id"):
             expand_undeclared_column(self, name, len(self))
 
     def __len__(self) -> int:

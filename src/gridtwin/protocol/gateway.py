@@ -22,6 +22,7 @@ MAX_CONTROL_SIZE = 4096
 """The limit for a JSON message from a gateway."""
 MAX_RESPONSE_SIZE = 32 << 20
 """The limit for a message from a log node, which is reached only by a sensor table."""
+NO_RESTORE_ID = "none"
 
 Channel = Literal["live", "replay"]
 RefusalCause = Literal["overloaded", "needs_credit", "unavailable"]
@@ -50,9 +51,18 @@ class SensorTable(msgspec.Struct, frozen=True):
     breakers: list[int]
     on_change_breakers: list[int]
     """The on-change sensors whose position a gateway repeats: breakers, taps, shunt steps and generator statuses."""
+    definitions: list[str] = []
+    """For each wire index, a hash of what its sensor measures. Release 0.4.0 has none, and an unknown one is empty."""
 
     def compute_hash(self) -> str:
-        return xxhash.xxh3_64_hexdigest(msgspec.json.encode(self))
+        """It omits `definitions`, as in release 0.4.0."""
+        fields = {"ids": self.ids, "breakers": self.breakers, "on_change_breakers": self.on_change_breakers}
+        return xxhash.xxh3_64_hexdigest(msgspec.json.encode(fields))
+
+
+def hash_definitions(definitions: list[str]) -> str | None:
+    """The result starts with their count, so that a node can compare it with the start of a table that has grown."""
+    return f"{len(definitions)}-{xxhash.xxh3_64_hexdigest(' '.join(definitions).encode())}" if definitions else None
 
 
 class Hello(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -67,6 +77,10 @@ class Hello(msgspec.Struct, frozen=True, omit_defaults=True):
     cached_sensor_id: str | None = None
     """Any ID of the cached table, from a gateway that translates its wire indices to the table of the Welcome. If the
     log node's table has that ID too, an unknown `sensor_table_hash` is no reason for a refusal."""
+    definitions_hash: str | None = None
+    """From the same Welcome as `sensor_table_hash`, and checked like it."""
+    restore_id: str | None = None
+    """From a gateway without a sensor table: that of its first Welcome, or empty before it."""
 
     def __repr__(self) -> str:
         return f"Hello(gateway_id={self.gateway_id!r}, channel={self.channel!r})"
@@ -91,6 +105,9 @@ class Welcome(msgspec.Struct, frozen=True, omit_defaults=True):
     accepts_clock_requests: bool = False
     stored_until_us: int | None = None
     """With 0, a gateway of release 0.4.0 judges each unacknowledged batch again, which the node's lookup makes safe."""
+    definitions_hash: str | None = None
+    restore_id: str = NO_RESTORE_ID
+    """Differs after each restore of the cluster."""
 
 
 class ClockRequest(msgspec.Struct, frozen=True):

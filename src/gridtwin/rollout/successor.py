@@ -17,7 +17,7 @@ from gridtwin.model.storage import compute_content_hash
 from gridtwin.model.system import System
 from gridtwin.model.tables import compute_group_starts, concatenate_tables, find_rows, select_rows
 from gridtwin.model.validation import find_home_buses, require_rows, validate_grid, validate_sensors
-from gridtwin.protocol.sensor_table import create_sensor_table, describe_table
+from gridtwin.protocol.sensor_table import create_sensor_table, describe_table, keep_circuit_ids
 from gridtwin.rollout.areas import assign_bus_areas
 from gridtwin.rollout.branches import assign_branch_keys
 from gridtwin.rollout.positions import keep_positions
@@ -70,6 +70,7 @@ def build_successor(previous: System, grid: Grid, sensors: Sensors) -> System:
         branches=branch_keys,
         earlier_tables=old_keys.earlier_tables,
     )
+    keys = keep_circuit_ids(previous, replace(system, keys=keys))
     keys = replace(keys, earlier_tables=_list_earlier_tables(catalog, PointCatalog(replace(system, keys=keys))))
     system = replace(system, keys=keys)
     return replace(system, content_hash=compute_content_hash(system))
