@@ -146,7 +146,6 @@ async def test_sockets_per_person_are_limited(cluster, monkeypatch):
 async def test_refused_override_is_audited_and_the_record_outlives_its_node(cluster):
     body = {"kind": "suppression", "sensor_id": "s", "reason": "line one\nline two", "duration_s": 60}
     assert (await cluster.request("POST", "/v1/overrides", json=body)).status == 403
-    await wait_until(lambda: not cluster.services[0].audit._copy_tasks)
     await cluster.stop_node(0)
     (record,) = await cluster.create_client("administrator").list_audit_records()
     assert (record.name, record.path, record.status, json.loads(record.body)) == ("viewer", "/v1/overrides", 403, body)
@@ -156,7 +155,7 @@ async def test_refused_override_is_audited_and_the_record_outlives_its_node(clus
 def test_audit_file_with_a_torn_line_keeps_its_other_records(tmp_path, torn_write):
     path = tmp_path / "audit.jsonl"
     for record_id in "ab":
-        AuditFiles(tmp_path).append_record(
+        AuditFiles(tmp_path).append_records(
             AuditRecord(id=record_id, time="", name="", role="", method="", path="", body="")
         )
         with path.open("ab") as file:
@@ -219,7 +218,7 @@ def test_audit_pages_skip_no_request_that_overlaps_others_or_has_their_time(tmp_
         group = numbers[first : first + 12]
         for number, status in (*((n, None) for n in group), *((n, 200) for n in reversed(group))):
             time = format_time(10**15 + 500 * (number // 3))
-            files.append_record(
+            files.append_records(
                 AuditRecord(id=str(number), time=time, name="", role="", method="", path="", body="", status=status)
             )
     listed = []

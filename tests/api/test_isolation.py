@@ -30,8 +30,8 @@ def test_audit_files_rotate_and_refusals_displace_no_record(tmp_path, monkeypatc
     files = AuditFiles(tmp_path)
     for number in range(500):
         name, status = ("ada", 200) if number < 5 else ("eve", 403)
-        files.append_record(create_record(number, name, None))
-        files.append_record(create_record(number, name, status))
+        files.append_records(create_record(number, name, None))
+        files.append_records(create_record(number, name, status))
     assert max(path.stat().st_size for path in tmp_path.iterdir()) < 5200
     assert [int(record.id) for record in files.read_records(AuditQuery(3))] == [499, 498, 497, 4, 3, 2]
     earlier = files.read_records(AuditQuery(3, before=create_record(2, "", None).time, name="ada"))

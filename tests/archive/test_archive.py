@@ -267,7 +267,7 @@ def test_archived_audit_files_are_still_read(tmp_path, monkeypatch):
     (tmp_path / "api-0").mkdir()
     files = audit_files.AuditFiles(tmp_path / "api-0", lambda: objects)
     for name in "abcd":
-        files.append_record(
+        files.append_records(
             AuditRecord(
                 id=name,
                 time=name,

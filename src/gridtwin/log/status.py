@@ -49,6 +49,8 @@ class LogNodeStatus(msgspec.Struct):
     damaged_segment_count: int = 0
     version: int | None = None
     """With `needs_version`, that of a recent manifest on this replica's disk, if there is one."""
+    write_count: int = 0
+    """With `needs_version`, the highest of the metadata store that a recent blob on this replica's disk has."""
     restored_version: int = 0
     """With `needs_version`, the newest version of the backup that this node was restored from."""
     days_until_full: float | None = None

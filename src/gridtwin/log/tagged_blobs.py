@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING
 from gridtwin.errors import UnavailableError
 from gridtwin.log.blobs import BlobRef, TaggedBlob
 from gridtwin.log.entries import StreamKind, get_stream_kind
+from gridtwin.log.marked_blobs import get_write_count
 from gridtwin.log.segment import Segment
 
 if TYPE_CHECKING:
@@ -28,17 +29,18 @@ def get_series_position(tag: int) -> int:
     return -tag // SERIES_COUNT
 
 
-def find_recent_tag(store: "SegmentStore", entry_counts: Mapping[int, int]) -> int:
-    """Return the highest positive tag in the last RECENT_SEGMENT_COUNT segments of each stream, or 0. It blocks."""
-    tags = [0]
+def find_recent_progress(store: "SegmentStore", entry_counts: Mapping[int, int]) -> tuple[int, int]:
+    """Return the highest positive tag and write count in RECENT_SEGMENT_COUNT segments of each stream. It blocks."""
+    tags, write_counts = [0], [0]
     for stream_id, end_index in entry_counts.items():
         with contextlib.suppress(UnavailableError):
             for _ in range(RECENT_SEGMENT_COUNT):
                 if end_index > 0:
                     segment = store.find_stored_segment(stream_id, end_index - 1)
                     tags += (tag for _, tag, _ in select_tagged_entries(segment))
+                    write_counts.append(get_write_count(segment))
                     end_index = segment.first_index
-    return max(tags)
+    return max(tags), max(write_counts)
 
 
 def _get_series(tag: int) -> int | None:

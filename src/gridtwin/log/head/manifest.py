@@ -81,6 +81,9 @@ class Manifest(msgspec.Struct, frozen=True):
     skipped_ranges: tuple[tuple[int, int], ...] = ()
     """The first and last of the earlier numbers that each restore or cold start has skipped, oldest first."""
 
+    def is_skipped(self, version: int) -> bool:
+        return any(first <= version <= last for first, last in self.skipped_ranges)
+
 
 class Head(msgspec.Struct, frozen=True, omit_defaults=True):
     """The value at HEAD_KEY. The newest manifest lives here; it is in the log before its successor commits."""
