@@ -168,3 +168,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No API node evaluates alarms, so operators may miss some."
+
+      - alert: GridtwinSharedDiskWithoutBackup
+        expr: >-
+          gridtwin_log_shared_device == 1 and on (instance) gridtwin_last_backup_age_seconds > 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Replicas share {{ $labels.mount_point }}, and no backup is under a day old; losing that disk loses the data."

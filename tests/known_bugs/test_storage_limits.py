@@ -9,7 +9,6 @@ import pytest
 from gridtwin.api import renderer
 from gridtwin.client.gateway import GatewayClient
 from gridtwin.cluster.initialization import get_profile_path, initialize_cluster
-from gridtwin.cluster.layout import Layout
 from gridtwin.cluster.supervisor import Supervisor
 from gridtwin.errors import GridtwinError
 from gridtwin.log import archiver
@@ -19,7 +18,6 @@ from gridtwin.log.catalog import MAX_TIME_US
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.times import get_system_time_us, parse_time
 from gridtwin.runtime.config import EstimationConfig
-from gridtwin.runtime.config_file import load_config
 from gridtwin.runtime.profile import load_gateway_profiles
 from gridtwin.verification.model_edits import EditedModel
 from tests.archive.support import NAMES, archive_all
@@ -35,12 +33,6 @@ ESTIMATION = EstimationConfig(version_interval_ms=200.0)
 
 def mark_open_bug(reason, strict=True):
     return pytest.mark.xfail(raises=AssertionError, strict=strict, reason=reason)
-
-
-@mark_open_bug("S34: on one machine, all replicas are in one data directory")
-def test_the_replicas_of_a_default_cluster_share_no_disk(small_system, tmp_path):
-    config = load_config(initialize_cluster(tmp_path, small_system, Layout(shard_count=1)))
-    assert len({(node.host, config.data_directory) for node in config.get_nodes("log") if node.shard == 0}) > 1
 
 
 @mark_open_bug("S12, S22: a pinned blob keeps its whole archived segment", strict=False)

@@ -1,6 +1,7 @@
 """Formats the disks of a new cluster, once for each incarnation."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -8,6 +9,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from gridtwin.cluster.confirmation import carry_over_registry
+from gridtwin.cluster.durability import describe_shared_devices, find_shared_mount_point
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.files import read_toml, sync_directory, write_file_atomically
 from gridtwin.log.formatting import fetch_log_statuses, format_directory, format_shard
@@ -56,8 +58,11 @@ def prepare_first_start(config_path: Path) -> None:
 
 def describe_first_start(config_path: Path) -> str:
     directory = config_path.parent
-    if is_on_one_machine(load_config(config_path)):
-        return f"Start it with: gridtwin cluster up {directory}"
+    if is_on_one_machine(config := load_config(config_path)):
+        memberships = (get_initial_membership(config, shard) for shard in range(config.total_shard_count))
+        found = [find_shared_mount_point(config, item.members, config.nodes[0].host) for item in memberships]
+        warning = f"{describe_shared_devices(filter(None, found), math.inf)}\n" if any(found) else ""
+        return f"{warning}Start it with: gridtwin cluster up {directory}"
     return (
         f"For each host: gridtwin cluster export-host {directory} HOST --output DIRECTORY\n"
         f"Start the hosts, and then run once: gridtwin cluster bootstrap {directory}"
