@@ -10,6 +10,8 @@
 The sequencer announces a version only once its manifest is in the log. An API node that reads an unannounced head waits 50 ms, and then
 syncs the manifest to `served-manifest.json` before it serves the version. The restore gets that file's manifest too.
 
+0.5.0 replaced that file by a write to the log; see [confirmations](../confirmations.md). The rest describes 0.4.0.
+
 **Attempt.** Logging the manifest before its commit passed the case in `tests/known_bugs/test_storage_limits.py`, and was dropped. The log would
 then hold manifests whose commit has failed. Two sequencers can log the same number, and a restore could give a version other content than clients saw.
 Refusing an unlogged head was rejected, because the latest version would be unreadable while the whole log is down. For the same reason,

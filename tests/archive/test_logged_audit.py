@@ -8,8 +8,10 @@ import pytest
 from gridtwin.api.audit import AuditLog
 from gridtwin.errors import UnavailableError
 from gridtwin.log import marked_blobs
-from gridtwin.log.marked_blobs import create_count_mark
+from gridtwin.log.blobs import PutBlob
+from gridtwin.log.marked_blobs import create_audit_mark, create_count_mark
 from gridtwin.log.status import GetLogStatus
+from gridtwin.log.tagged_blobs import RECENT_SEGMENT_COUNT
 from gridtwin.model.times import format_time, get_system_time_us
 from gridtwin.protocol.operator import AuditRecord
 from tests.archive.support import NAMES, archive_all, create_client_context
@@ -57,3 +59,14 @@ async def test_without_the_log_a_record_is_refused_and_so_is_a_query(tmp_path):
         for operation in (audit_log.append(create_record(1, 0)), audit_log.read(100)):
             with pytest.raises(UnavailableError):
                 await operation
+
+
+async def test_later_records_hide_neither_the_last_version_nor_the_write_count(tmp_path):
+    async with LogCluster(tmp_path) as cluster:
+        requests = [PutBlob(b"manifest", 7), PutBlob(b"bucket", -1024, create_count_mark(3))]
+        for request in (*requests, *[PutBlob(b"record", 0, create_audit_mark(1))] * 2 * RECENT_SEGMENT_COUNT):
+            await retry_call(cluster.services["a0"]._put_blob, request)
+            await cluster.wait_until_replicated(*NAMES)
+            await cluster.seal(*NAMES)
+        status = await cluster.services["b0"]._report_status(GetLogStatus(needs_version=True))
+        assert (status.version, status.write_count) == (7, 3)

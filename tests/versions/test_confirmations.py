@@ -7,6 +7,7 @@ store returns as each of its earlier states. Each confirmed item must be read ba
 import contextlib
 import copy
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -17,9 +18,11 @@ from gridtwin.log.head.manifest import HEAD_KEY, Head, Manifest, decode_record, 
 from gridtwin.log.head.witness import VersionWitness
 from gridtwin.log.marked_blobs import create_count_mark
 from gridtwin.pipeline import head
+from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.runtime.metadata_store import Versioned
 from gridtwin.versions import answers, reader
 from gridtwin.versions.answers import AnswerStore
+from gridtwin.versions.models.follower import ModelFollower
 from gridtwin.versions.reader import SAVED_MANIFEST_NAME, GetNewestManifest, VersionReader
 from tests.support.blobs import MemoryBlobs
 
@@ -195,3 +198,11 @@ async def test_a_manifest_that_0_4_0_has_saved_is_offered_until_the_log_has_its_
         assert [item.version for item in node.reader._list_newest_manifests(GetNewestManifest())] == expected_versions
         assert (tmp_path / SAVED_MANIFEST_NAME).exists() == (version < 8)
     assert world.tags == [7, 8]
+
+
+async def test_a_node_without_the_store_follows_the_newest_of_the_manifests_of_an_api_node():
+    """One of 0.4.0 lists its saved manifest first."""
+    client = AsyncMock(**{"call.return_value": [Manifest(version, 1, 1, "", (), ()) for version in (3, 9)]})
+    node = NodeConfig("api", "api", 1)
+    context = SimpleNamespace(config=ClusterConfig(1, (node,)), node=node, peers=SimpleNamespace(get=lambda _: client))
+    assert (await ModelFollower(context)._fetch_seen_manifest(node)).version == 9

@@ -4,7 +4,10 @@ A positive tag is a version number. A negative one names a series, such as a buc
 """
 
 import contextlib
-from collections.abc import Mapping
+import heapq
+import itertools
+import math
+from collections.abc import Iterator, Mapping
 from typing import TYPE_CHECKING
 
 from gridtwin.errors import UnavailableError
@@ -18,6 +21,7 @@ if TYPE_CHECKING:
 
 SERIES_COUNT = 1024
 RECENT_SEGMENT_COUNT = 4
+MAX_SEARCH_COUNT = 512
 
 
 def create_series_tag(series: int, position: int) -> int:
@@ -30,17 +34,30 @@ def get_series_position(tag: int) -> int:
 
 
 def find_recent_progress(store: "SegmentStore", entry_counts: Mapping[int, int]) -> tuple[int, int]:
-    """Return the highest positive tag and write count in RECENT_SEGMENT_COUNT segments of each stream. It blocks."""
-    tags, write_counts = [0], [0]
-    for stream_id, end_index in entry_counts.items():
-        with contextlib.suppress(UnavailableError):
-            for _ in range(RECENT_SEGMENT_COUNT):
-                if end_index > 0:
-                    segment = store.find_stored_segment(stream_id, end_index - 1)
-                    tags += (tag for _, tag, _ in select_tagged_entries(segment))
-                    write_counts.append(get_write_count(segment))
-                    end_index = segment.first_index
-    return max(tags), max(write_counts)
+    """Return the highest positive tag and the highest write count, or 0. It blocks.
+
+    It searches the last RECENT_SEGMENT_COUNT segments of each stream, and further back to the last manifest, since
+    other blobs continue while no version is published.
+    """
+    streams = [_list_segments_backwards(store, stream_id, end_index) for stream_id, end_index in entry_counts.items()]
+    segments = [segment for stream in streams for segment in itertools.islice(stream, RECENT_SEGMENT_COUNT)]
+    tagged_us = max((item.sealed_us or math.inf for item in segments if _get_highest_tag(item)), default=0)
+    earlier = heapq.merge(*streams, key=lambda item: -item.sealed_us)
+    segments += itertools.islice(
+        itertools.takewhile(lambda item: item.sealed_us >= tagged_us, earlier), MAX_SEARCH_COUNT
+    )
+    return max([0, *map(_get_highest_tag, segments)]), max([0, *map(get_write_count, segments)])
+
+
+def _list_segments_backwards(store: "SegmentStore", stream_id: int, end_index: int) -> Iterator[Segment]:
+    with contextlib.suppress(UnavailableError):
+        while end_index > 0:
+            yield (segment := store.find_stored_segment(stream_id, end_index - 1))
+            end_index = segment.first_index
+
+
+def _get_highest_tag(segment: Segment) -> int:
+    return max([0, *(tag for _, tag, _ in select_tagged_entries(segment))])
 
 
 def _get_series(tag: int) -> int | None:
