@@ -33,6 +33,7 @@ SENDER_ROLES: dict[str, tuple[Role, ...]] = {
     "PrepareModel": (),
     "ReadModelFile": _DATA_NODES,
     "VersionCommitted": ("sequencer",),
+    "WriteCounted": ("sequencer", "api", "history", "whatif"),
     # Served by the metadata store.
     "ExchangeRevision": ("etcd",),
     "GetEtcdMemberState": ("etcd",),
@@ -71,6 +72,7 @@ SENDER_ROLES: dict[str, tuple[Role, ...]] = {
     "GetShardSummary": _DATA_NODES,
     "LogPing": _DATA_NODES,
     "PutBlob": ("worker", "sequencer", "api", "history", "whatif"),
+    "ReadAuditBlobs": ("api",),
     # Served by log nodes: ingest.
     "ConnectionsRequest": ("api",),
     "EarlierBatches": ("log",),
@@ -105,7 +107,6 @@ SENDER_ROLES: dict[str, tuple[Role, ...]] = {
     "SequencerStalled": ("sequencer",),
     "WorkerHeartbeat": ("worker",),
     # Served by API nodes.
-    "AppendAuditRecord": ("api",),
     "EndSession": ("api",),
     "ListAuditFiles": (),
     "ListAuditTrails": ("api",),
