@@ -15,7 +15,7 @@ from gridtwin.log.head.checked_store import get_unchecked_store
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.metadata_store import MetadataStore
-from gridtwin.runtime.security import is_loopback
+from gridtwin.runtime.tls_policy import is_loopback
 
 BACKUP_TIME_KEY = "backups/last"
 POLL_INTERVAL_S = 60.0
