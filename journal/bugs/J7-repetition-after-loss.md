@@ -14,4 +14,4 @@ repeating (b) would confirm an old position. docs/gateways.md now says how to re
 
 **Test.** tests/ingest/test_client_claims.py, `test_a_trip_that_is_reported_after_a_later_report_is_one_change`.
 
-**Cost.** None measured. Repetitions are in memory, so a trip that is reported after a restart retracted none from before it; see [Z50](Z50-repetitions-after-restart.md).
+**Cost.** None measured. Repetitions are in memory, so a trip that is reported after a restart retracted none from before it; see [Z50](../repetitions.md).

@@ -10,7 +10,7 @@ from gridtwin.model.sensors import Quality
 from tests.compatibility.test_stored_cluster import extract_archive
 from tests.ingest.harness import TIMEOUT_S, start_shard
 from tests.ingest.test_clock_verdicts import simulate_reboot
-from tests.telemetry.support import OPEN
+from tests.telemetry.support import CLOSED, OPEN, get_wire_index
 
 RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"]
 
@@ -54,3 +54,13 @@ def test_a_sensor_table_of_0_4_0_survives_any_single_damage(tmp_path, monkeypatc
     path.write_bytes(data.replace(b'"p1"', b'"p0"', 1).replace(b'"p1"', b'"p5"', 1))
     with pytest.raises(InvalidInputError, match="checksum"):
         read_sensors(path.parent)
+
+
+async def test_a_repetition_of_0_4_0_can_be_retracted(tmp_path):
+    extract_archive("spool-0.4.0.tar.xz", tmp_path)
+    async with start_shard(tmp_path) as shard, shard.create_client(spool_directory=shard.spool_directory) as client:
+        (repetition,) = client._buffer.repetitions[get_wire_index("cb-change")]
+        client.report("cb-change", "open", repetition.reading.event_time_us - 1000)
+        await client.drain(TIMEOUT_S)
+    readings = shard.read_readings("cb-change")
+    assert readings[readings["is_conflict"]]["value"].tolist() == [OPEN, CLOSED]

@@ -1,5 +1,8 @@
 """A claim or a repetition covers only time in which the application ran, on one clock, with no unusable report."""
 
+import os
+import shutil
+import threading
 import time
 
 import numpy as np
@@ -230,14 +233,62 @@ async def test_a_disconnected_client_spools_heartbeats(shard):
     assert any(start < disconnected_us + 4_000_000 and end > disconnected_us for start, end in shard.list_intervals())
 
 
-async def test_a_trip_that_is_reported_after_a_restart_is_one_change(shard):
+@pytest.mark.parametrize("crashes", [False, True])
+async def test_a_trip_that_is_reported_after_a_restart_is_one_change(shard, tmp_path, crashes):
     async with shard.create_client(spool_directory=shard.spool_directory) as client:
         client.report("cb-change", "closed", get_system_time_us() - 2_000_000)
         await client.drain(TIMEOUT_S)
         trip_us = get_system_time_us()
         await force_repetition(shard, client, trip_us)
-    async with shard.create_client(spool_directory=shard.spool_directory) as client:
+        client.disconnect()
+        (crashed_directory := tmp_path / "crashed").mkdir()
+        for path in shard.spool_directory.glob("*.json"):
+            shutil.copy(path, crashed_directory)
+    async with shard.create_client(spool_directory=crashed_directory if crashes else shard.spool_directory) as client:
         client.report("cb-change", "open", trip_us)
         client.report("cb-change", "open")
         await client.drain(TIMEOUT_S)
     assert list_trusted_positions(shard) == [CLOSED, OPEN]
+
+
+async def test_a_saved_repetition_that_a_crash_has_lost_becomes_no_reading(shard, monkeypatch):
+    async with shard.create_client(spool_directory=shard.spool_directory) as client:
+        client.report("cb-change", "closed", get_system_time_us() - 2_000_000)
+        await client.drain(TIMEOUT_S)
+        monkeypatch.setattr(client._buffer, "release_repetitions", (lost := []).extend)
+        trip_us = get_system_time_us()
+        await wait_until(lambda: get_system_time_us() > trip_us + 1_100_000)
+        client._buffer.request_repetitions()
+        await wait_until(lambda: lost and lost[-1].event_time_us > trip_us)
+    async with shard.create_client(spool_directory=shard.spool_directory) as client:
+        client.report("cb-change", "open", trip_us)
+        await client.drain(TIMEOUT_S)
+    readings = shard.read_readings("cb-change")
+    assert readings[readings["event_time_us"] == lost[-1].event_time_us]["is_conflict"].tolist() == [True, True]
+
+
+@pytest.mark.parametrize("max_delay_s", [TIMEOUT_S, 0.05])
+async def test_only_a_repetition_waits_for_the_disk_and_not_for_long(shard, monkeypatch, max_delay_s):
+    can_sync, is_syncing, fsync = threading.Event(), threading.Event(), os.fsync
+
+    def delay_fsync(descriptor):
+        if "repetitions" in os.path.realpath(f"/proc/self/fd/{descriptor}"):
+            is_syncing.set()
+            can_sync.wait()
+        fsync(descriptor)
+
+    monkeypatch.setattr(os, "fsync", delay_fsync)
+    monkeypatch.setattr("gridtwin.client.spool_repetitions.MAX_SAVE_DELAY_S", max_delay_s)
+    async with shard.create_client(spool_directory=shard.spool_directory) as client:
+        try:
+            client.report("cb-change", "closed", time_us := get_system_time_us() - 2_000_000)
+            await wait_until(is_syncing.is_set)
+            client.report("v", 1.0)
+            await client.drain(TIMEOUT_S)
+            if max_delay_s < TIMEOUT_S:
+                await force_repetition(shard, client, get_system_time_us())
+            else:
+                assert shard.read_readings("cb-change")["event_time_us"].tolist() == [time_us]
+        finally:
+            can_sync.set()
+        await wait_until(lambda: len(shard.read_readings("cb-change")) > 1)

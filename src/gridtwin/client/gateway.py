@@ -26,7 +26,7 @@ from gridtwin.client.gateway_readings import Flush, ReadingBuffer
 from gridtwin.client.gateway_translation import Translation
 from gridtwin.client.spool import Spool
 from gridtwin.client.spool_metadata import SENSOR_TABLE_KEY
-from gridtwin.client.spool_repetitions import restore_repetitions, save_repetitions
+from gridtwin.client.spool_repetitions import RepetitionFile
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
 from gridtwin.model.sensors import MAX_READING_AGE_US, Quality
 from gridtwin.model.times import get_system_time_us
@@ -128,8 +128,11 @@ class GatewayClient:
         self._restore_id = ""
         """Of the first Welcome. Without a sensor table, only this shows a node that the wire indices are its own."""
         self._buffer = None if sensors is None else ReadingBuffer(sensors, self._clock.time_us)
-        if self._spool is not None and self._buffer is not None:
-            restore_repetitions(self._spool.repetitions_path, self._buffer)
+        self._repetition_file = None
+        if self._spool is not None:
+            self._repetition_file = RepetitionFile(self._spool.repetitions_path, self._flush_repetitions)
+            if self._buffer is not None:
+                self._repetition_file.restore_repetitions(self._buffer)
         self._reported_until_us = 0 if flush_interval_s is None else self._clock.time_us
         self._flush_timer: asyncio.TimerHandle | None = None
         self._ticker: _Ticker | None = None
@@ -253,6 +256,10 @@ class GatewayClient:
         if self._buffer is not None:
             if not self._clock.is_wrong:  # A flagged repetition would only hide a good position at its event time.
                 self._buffer.add_repetitions(now_us)
+            if self._repetition_file is None:
+                self._buffer.release_repetitions(self._buffer.take_new_repetitions())
+            else:
+                self._repetition_file.save_repetitions(self._buffer)
             has_capacity = self._delivery.buffered_bytes <= self._max_buffered_bytes
             needs_heartbeat |= has_capacity and now_us - self._reported_until_us >= OFFLINE_HEARTBEAT_INTERVAL_US
         self._submit_readings(self._clock.get_state(), needs_heartbeat)
@@ -353,8 +360,8 @@ class GatewayClient:
         finally:
             try:
                 await self._wait_until_saved()
-                if self._buffer is not None:
-                    await asyncio.to_thread(save_repetitions, self._spool.repetitions_path, self._buffer)
+                if self._repetition_file is not None:
+                    await self._repetition_file.wait_until_written()
             finally:
                 self._spool.close()
 
@@ -434,6 +441,10 @@ class GatewayClient:
         for index, part in enumerate(parts):
             stamp = self._clock.create_stamp(part, state, is_invalidation=index < invalidation_count)
             self._delivery.submit_live(part, stamp)
+
+    def _flush_repetitions(self) -> None:
+        if not self._is_closed:
+            self.flush()
 
     def _flush_periodically(self) -> None:
         assert self._flush_interval_s is not None

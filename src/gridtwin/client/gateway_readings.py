@@ -34,7 +34,7 @@ _FUTURE = int(Quality.FUTURE)
 _UNSYNCHRONIZED = int(Quality.CLOCK_UNSYNCHRONIZED)
 
 
-class _Reading(NamedTuple):
+class Reading(NamedTuple):
     wire_index: int
     event_time_us: int
     value: float
@@ -43,7 +43,7 @@ class _Reading(NamedTuple):
 
 @dataclass(slots=True)
 class _Position:
-    reading: _Reading
+    reading: Reading
     step_us: int = 0
     """The sum of the clock's steps since `reading`."""
     min_repetition_us: int = 0
@@ -54,13 +54,13 @@ class _Position:
 
 
 @dataclass(slots=True)
-class _Repetition:
-    reading: _Reading
+class Repetition:
+    reading: Reading
     reported_us: int
     """Of the newest report before it. Only a change from then on makes it false."""
 
 
-Repetitions = dict[int, list[_Repetition]]
+Repetitions = dict[int, list[Repetition]]
 
 
 class Flush(NamedTuple):
@@ -72,14 +72,17 @@ class Flush(NamedTuple):
 
 class ReadingBuffer:
     def __init__(self, sensors: SensorTable, now_us: int) -> None:
-        self._readings: list[_Reading] = []
-        self._mistimed_readings: list[_Reading] = []
+        self._readings: list[Reading] = []
+        self._mistimed_readings: list[Reading] = []
         """Their event times do not say when they happened."""
-        self._invalidations: list[_Reading] = []
+        self._invalidations: list[Reading] = []
         """One for each mistimed reading, at the present time."""
         self._positions: dict[int, _Position] = {}
         self.repetitions: Repetitions = {}
         """By wire index. They outlast the position, since a loss or a gap may be reported before the change."""
+        self.has_unsaved_repetitions = False
+        self._new_repetitions: list[Reading] = []
+        """They are sent only after `release_repetitions`."""
         self._is_integrity_due = False
         self._due_indices: set[int] = set()
         """Of the positions that await a repetition."""
@@ -118,7 +121,7 @@ class ReadingBuffer:
             self._void_sensor(wire_index, 0.0, Quality.INVALID, now_us)
             raise
         time_us = self._create_stamp(wire_index, now_us) if event_time_us is None else int(event_time_us)
-        reading = _Reading(wire_index, time_us, number, quality := int(quality))
+        reading = Reading(wire_index, time_us, number, quality := int(quality))
         is_mistimed = time_us > now_us + MAX_CLOCK_LEAD_US or bool(quality & _FUTURE)
         if quality & _UNSYNCHRONIZED:
             is_mistimed |= time_us < max(now_us - MAX_CLOCK_LEAD_US, self._newest_times_us.get(wire_index, 0))
@@ -126,7 +129,7 @@ class ReadingBuffer:
             self._mistimed_readings.append(reading)
             self._positions.pop(wire_index, None)
             quality = quality & ~_FUTURE | _UNSYNCHRONIZED
-            invalidation = _Reading(wire_index, self._create_stamp(wire_index, now_us), number, quality)
+            invalidation = Reading(wire_index, self._create_stamp(wire_index, now_us), number, quality)
             self._append_reading(invalidation, self._invalidations)
             return
         if quality & _UNSYNCHRONIZED:
@@ -164,7 +167,7 @@ class ReadingBuffer:
             position.min_repetition_us = now_us + RECOVERY_DURATION_US - REPETITION_DELAY_US
 
     def add_repetitions(self, now_us: int) -> None:
-        """Add a reading for each position whose repetition is due."""
+        """Add a new repetition for each position that is due one."""
         if not 0 <= now_us - self._integrity_time_us < _INTEGRITY_PERIOD_US:
             self._integrity_time_us = now_us
             self.request_repetitions()
@@ -177,6 +180,13 @@ class ReadingBuffer:
                     continue
                 self._repeat_position(position, time_us)
             self._due_indices.remove(index)
+
+    def take_new_repetitions(self) -> list[Reading]:
+        readings, self._new_repetitions = self._new_repetitions, []
+        return readings
+
+    def release_repetitions(self, readings: list[Reading]) -> None:
+        self._readings += readings
 
     def take_batches(self, now_us: int, reported_until_us: int, epoch_start_us: int) -> Flush:
         """Empty the buffer for a flush that claims (reported_until_us, now_us]. No batch is both recent and old."""
@@ -202,7 +212,7 @@ class ReadingBuffer:
         time_us = self._newest_times_us.get(wire_index, 0) + 1
         return time_us if now_us < time_us <= now_us + MAX_CLOCK_LEAD_US else now_us
 
-    def _append_reading(self, reading: _Reading, target: list[_Reading] | None = None) -> None:
+    def _append_reading(self, reading: Reading, target: list[Reading] | None = None) -> None:
         (self._readings if target is None else target).append(reading)
         if reading.event_time_us > self._newest_times_us.get(reading.wire_index, 0):
             self._newest_times_us[reading.wire_index] = reading.event_time_us
@@ -210,17 +220,18 @@ class ReadingBuffer:
     def _void_sensor(self, wire_index: int, value: float, quality: int, now_us: int) -> None:
         """Add a flagged reading at the present time, so that no claim confirms an earlier report."""
         self._positions.pop(wire_index, None)
-        self._append_reading(_Reading(wire_index, self._create_stamp(wire_index, now_us), value, quality))
+        self._append_reading(Reading(wire_index, self._create_stamp(wire_index, now_us), value, quality))
 
     def _repeat_position(self, position: _Position, time_us: int) -> None:
         reading = position.reading._replace(event_time_us=time_us)
-        self._append_reading(reading)
+        self._append_reading(reading, self._new_repetitions)
+        self.has_unsaved_repetitions = True
         if not reading.quality:  # A flagged one is never trusted, so it needs no retraction.
             repetitions = self.repetitions.setdefault(reading.wire_index, [])
-            repetitions.append(_Repetition(reading, position.get_time_bounds_us()[1]))
+            repetitions.append(Repetition(reading, position.get_time_bounds_us()[1]))
             del repetitions[:-MAX_RETRACTION_COUNT]
 
-    def _update_position(self, reading: _Reading, is_stamped_now: bool, now_us: int) -> _Position | None:
+    def _update_position(self, reading: Reading, is_stamped_now: bool, now_us: int) -> _Position | None:
         """Return the new position if `reading` is the present one."""
         index, time_us, known = reading.wire_index, reading.event_time_us, self._positions.get(reading.wire_index)
         is_recent = time_us >= now_us - MAX_READING_AGE_US
@@ -240,15 +251,16 @@ class ReadingBuffer:
         position = self._positions[index] = _Position(reading)
         return position
 
-    def _retract_repetitions(self, reading: _Reading, position: _Position | None, is_newest: bool, now_us: int) -> None:
+    def _retract_repetitions(self, reading: Reading, position: _Position | None, is_newest: bool, now_us: int) -> None:
         """Retract the repetitions that `reading` makes false, and repeat `position` after each."""
         time_us, repetitions = reading.event_time_us, self.repetitions.get(reading.wire_index, [])
         for item in [item for item in repetitions if time_us <= item.reading.event_time_us <= now_us]:
             if time_us < item.reported_us and not is_newest:
                 continue
-            item.reported_us = time_us
+            item.reported_us, self.has_unsaved_repetitions = time_us, True
             if item.reading[2:] != reading[2:]:
-                # A second value for its identity makes it a conflict, which is never trusted.
+                # Two values for one identity are a conflict, which is never trusted. A crash may have lost the first.
+                self._append_reading(item.reading)
                 self._append_reading(reading._replace(event_time_us=item.reading.event_time_us))
                 repetitions[:] = [other for other in repetitions if other is not item]
                 if position is not None:
