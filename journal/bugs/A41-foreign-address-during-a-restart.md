@@ -6,4 +6,7 @@
 
 **Cause.** One failed connection counts like a refusal.
 
-**Open.** It has no fix and no test.
+**Fix.** The client reports a refusal at once only if every address has refused. If some do not answer, it tries for `timeout_s`, and then reports the
+refusal only if no node has ever accepted the credential. A wrong credential beside a stopped node therefore takes `timeout_s` to show.
+
+**Test.** `tests/api/test_foreign_node.py`.

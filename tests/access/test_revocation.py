@@ -35,3 +35,15 @@ def test_a_name_that_was_never_issued_is_refused(running_cluster):
         assert message in run_command(
             "credentials", "revoke", running_cluster.config_path, *arguments, expected_status=1
         )
+
+
+def test_a_recovered_administrators_directory_undoes_no_later_revocation(running_cluster, tmp_path):
+    config_path, directory = running_cluster.config_path, tmp_path / "recovered"
+    credentials = [fetch_credential(config_path, "viewer", name) for name in ("bob", "eve", "viewer")]
+    run_command("backup", config_path, tmp_path / "backup")
+    run_command("credentials", "revoke", config_path, "bob")
+    run_command("credentials", "recover", tmp_path / "backup", directory)
+    run_command("credentials", "revoke", directory, "eve")
+    url = f"http://{running_cluster.config.get_node('api-0').public_address}/v1/time"
+    wait_until(lambda: fetch_url(url, credentials[1])[0] == 401)
+    assert [fetch_url(url, credential)[0] for credential in credentials] == [401, 401, 200]

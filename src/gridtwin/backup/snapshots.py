@@ -10,7 +10,8 @@ shard-N/...          segments, as in an archive
 
 import contextlib
 import io
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import PurePosixPath
 
 import msgspec
 import zstandard
@@ -142,6 +143,11 @@ class Backup:
 
     def _find_last_registry_number(self) -> int:
         return _find_last_number(lambda number: self._store.has_object(_get_registry_key(number)))
+
+    def require_relative_names(self, names: Iterable[str]) -> None:
+        for name in names:
+            if PurePosixPath(name).is_absolute() or ".." in PurePosixPath(name).parts:
+                raise InvalidInputError(f"backup {self.location} has the file {name!r}, which is outside its directory")
 
     def write_file(self, data: bytes) -> int:
         for key in _get_file_keys(checksum := xxh3_64_intdigest(data)):

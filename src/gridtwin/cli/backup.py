@@ -12,6 +12,9 @@ if TYPE_CHECKING:
     from gridtwin.backup.snapshots import Backup
 
 LocationArgument = Annotated[str, typer.Argument(metavar="BACKUP", help="A directory, or s3://BUCKET/PREFIX.")]
+KeyFileOption = Annotated[
+    list[Path] | None, typer.Option(help="A copy of backup.key or, given twice, two hosts' secrets/backup.share.")
+]
 EndpointOption = Annotated[str | None, typer.Option(help="Of an S3-compatible server that holds the backup.")]
 
 
@@ -70,9 +73,7 @@ def restore_backup(
     accept_loss: Annotated[
         bool, typer.Option("--accept-loss", help="Give up the backup's damaged segments, and restore the rest.")
     ] = False,
-    key_file: Annotated[
-        list[Path] | None, typer.Option(help="A copy of backup.key or, given twice, two hosts' secrets/backup.share.")
-    ] = None,
+    key_file: KeyFileOption = None,
     new_authority: Annotated[
         bool, typer.Option("--new-authority", help="Replace ca.key, if it has leaked or the backup key is lost.")
     ] = False,
@@ -99,6 +100,19 @@ def restore_backup(
         f"Restored versions up to {state.version}, as of {format_time(state.as_of_us)}. "
         "Repeat every model change, in its order, and every override that was made after that time."
     )
+
+
+def recover_administrator_directory(
+    location: LocationArgument,
+    directory: Annotated[Path, typer.Argument(help="The new directory, which must be empty or absent.")],
+    key_file: KeyFileOption = None,
+    endpoint_url: EndpointOption = None,
+) -> None:
+    """Recreate only the administrator's directory from a backup, for a cluster that is still running."""
+    from gridtwin.backup.administrator_directory import recover_directory
+
+    recover_directory(_open_backup(location, endpoint_url), directory.absolute(), key_file or ())
+    typer.echo(f"Wrote {directory}. Compare its cluster.toml with a host's, and then run `gridtwin backup`.")
 
 
 def register(app: typer.Typer) -> None:

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from gridtwin.cli.backup import recover_administrator_directory
 from gridtwin.cli.connections import Connections, create_context, run_operation
 from gridtwin.cli.credential_recovery import confirm_credentials, upgrade_credentials
 from gridtwin.cli.options import ConfigArgument
@@ -193,4 +194,5 @@ def register(app: typer.Typer) -> None:
     group.command("rotate-key")(rotate_credentials)
     group.command("confirm")(confirm_credentials)
     group.command("upgrade")(upgrade_credentials)
+    group.command("recover")(recover_administrator_directory)
     app.add_typer(group, name="credentials")

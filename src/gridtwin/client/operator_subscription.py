@@ -113,8 +113,8 @@ class Subscription:
         self._connections: dict[int, _Connection] = {}
         self._urls = list(transport.urls)
         """For each index of `_connections`. The URL of a load balancer can appear several times."""
-        self._failures: dict[int, AuthenticationError | None] = {}
-        """For each index whose last connection attempt has ended, its refusal of the credential, if any."""
+        self._refused_since_s: dict[int, float] = {}
+        """For each index whose last connection attempt was refused for its credential."""
         self._extend_at_s = math.inf
         self._next_node_index = 0
         self._progress_at_s = read_monotonic_clock_s()
@@ -230,32 +230,39 @@ class Subscription:
     async def _keep_connected(self, index: int) -> None:
         url = self._urls[index] + SUBSCRIPTION_PATH
         while True:
-            refusal = None
+            is_refused = False
             try:
                 async with asyncio.timeout(CONNECT_TIMEOUT_S):
                     socket = await self._transport.session.ws_connect(
                         url, max_msg_size=0, heartbeat=HEARTBEAT_INTERVAL_S, timeout=aiohttp.ClientWSTimeout(None, 0.2)
                     )
-                self._failures.pop(index, None)
+                self._refused_since_s.pop(index, None)
+                self._transport.is_credential_known = True
                 try:
                     await self._receive_updates(index, socket)
                 finally:
                     self._connections.pop(index, None)
                     await socket.close()
             except aiohttp.WSServerHandshakeError as error:
-                if error.status == 401:
-                    refusal = AuthenticationError(f"{url} refused the credential")
+                is_refused = error.status == 401
                 if error.status == 403:
                     raise PermissionDeniedError(f"{url} does not permit this subscription") from None
             except (aiohttp.ClientError, OSError):
                 pass
-            # One refusal proves nothing: the address of a removed node may belong to another cluster now.
-            self._failures[index] = refusal
-            if len(self._failures) == len(self._urls) and any(self._failures.values()):
-                raise next(filter(None, self._failures.values()))
+            if is_refused:
+                self._record_refusal(index)
+            else:
+                self._refused_since_s.pop(index, None)
             if not any(connection.is_active for connection in self._connections.values()):
                 await self._activate_standby()
             await asyncio.sleep(RECONNECT_DELAY_S * random.uniform(0.5, 1.5))
+
+    def _record_refusal(self, index: int) -> None:
+        """One refusal proves nothing: the address of a removed node may belong to another cluster now."""
+        now_s, transport = read_monotonic_clock_s(), self._transport
+        is_overdue = now_s - self._refused_since_s.setdefault(index, now_s) > transport.timeout_s
+        if len(self._refused_since_s) == len(self._urls) or (is_overdue and not transport.is_credential_known):
+            raise AuthenticationError(f"{self._urls[index]} refused the credential")
 
     def _is_improvement(self, connection: _Connection, update: Update) -> bool:
         """A node that is cut off from a shard delivers each version in time, but with more stale areas."""

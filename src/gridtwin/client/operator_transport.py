@@ -93,6 +93,8 @@ class OperatorTransport:
         self._credential = profile.credential
         self._ssl_context = next(filter(None, map(profile.get_ssl_context, profile.addresses)), None)
         self._preferred_index = 0
+        self.is_credential_known = False
+        """Whether a node has accepted it. Then the refusal by some nodes only shows that they are another cluster's."""
         self._session: aiohttp.ClientSession | None = None
 
     @property
@@ -177,8 +179,8 @@ class OperatorTransport:
         attempts: dict[asyncio.Task[Response], int] = {}
         probe: asyncio.Task[None] | None = None  # Ends when the node of the newest attempt is not ready.
         last_failure = "no response"
-        failed_indices: set[int] = set()
-        refusal: AuthenticationError | None = None  # From a node with another key; raised once every node has failed.
+        refusing_indices: set[int] = set()
+        refusal: AuthenticationError | None = None  # From a node that may be another cluster's.
         resend_delay_s = BALANCED_RESEND_DELAY_S
         sent_at_s = loop.time()
         try:
@@ -219,17 +221,17 @@ class OperatorTransport:
                             if str(error) != UNKNOWN_ISSUER_MESSAGE:
                                 raise
                             refusal = error
+                            refusing_indices.add(index)
                         else:
-                            self._preferred_index = index
+                            self._preferred_index, self.is_credential_known = index, True
                             return response
-                        failed_indices.add(index)
-                        if refusal is not None and len(failed_indices) == node_count:
+                        if refusal is not None and len(refusing_indices) == node_count:
                             raise refusal
                         if probe is not None:
                             probe.cancel()
                             probe = None
         except TimeoutError:
-            if refusal is not None:
+            if refusal is not None and not self.is_credential_known:
                 raise refusal from None
             raise UnavailableError(f"{method} {path} failed for timeout_s={self.timeout_s}: {last_failure}") from None
         finally:
