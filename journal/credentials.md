@@ -1,5 +1,7 @@
 # Credentials and TLS
 
+The HMAC tokens described here were those of 0.1.0 to 0.4.0. [A signed registry](signed-registry.md) has replaced them.
+
 ## Problem
 
 6,000 gateways reconnect at once, possibly while the metadata store has no quorum. Each must be authenticated

@@ -7,11 +7,8 @@
 **Cause.** A node learned revocations only from its disk and the store.
 
 **Fix.** Before it serves, it asks the API nodes and log nodes, and goes on until two have answered.
-`restore --snapshot` also undid revocations that later snapshots of the same backup had. It now takes them from the newest readable one
-(`test_an_earlier_snapshot_gets_the_revocations_of_the_newest_intact_one`).
 
-**Remains.** A revocation after the last backup is undone (`tests/known_bugs/test_storage_limits.py`). The backup has the same bytes with and
-without it, so a restore could only refuse every credential, which would stop every gateway. A backup after each revocation avoids it.
+A revocation after the last backup was undone by a restore until 0.5.0; see [the signed registry](../signed-registry.md) and `tests/access/test_restore.py`.
 
 **Test.** `tests/cluster/test_recovery.py`,
 `test_a_node_with_an_empty_disk_learns_the_revocations_without_the_metadata_store`.

@@ -1,5 +1,6 @@
 """Credentials and secrets through a backup and its restore (S8, Y204)."""
 
+import asyncio
 import shutil
 from types import SimpleNamespace
 
@@ -8,8 +9,10 @@ import pytest
 from gridtwin.backup.restore import RestoreOptions, restore_cluster
 from gridtwin.backup.snapshots import Backup
 from gridtwin.cluster.backup_key import create_share
+from gridtwin.cluster.control import fetch_publication_status, fetch_statuses
 from gridtwin.cluster.host_export import export_host_directory
 from gridtwin.cluster.initialization import initialize_cluster
+from gridtwin.cluster.status_table import format_statuses
 from gridtwin.cluster.supervisor import Supervisor
 from gridtwin.errors import AuthenticationError, InvalidInputError, UnavailableError
 from gridtwin.runtime.authority import Authority, read_certificate
@@ -46,6 +49,10 @@ def original(small_system, tmp_path_factory):
 
 def restore(original, directory, location=None, **options):
     restore_cluster(Backup(str(location or original.location), None), directory, RestoreOptions(**options), print)
+
+
+def fetch_status(config):
+    return asyncio.run(fetch_statuses(config)), asyncio.run(fetch_publication_status(config))
 
 
 def list_valid_names(original, directory):
@@ -87,6 +94,7 @@ def test_another_machine_accepts_no_credential_until_it_is_confirmed(original, t
         supervisor.wait_until_ready()
         url = f"http://{supervisor.config.get_nodes('api')[0].public_address}/v1/time"
         assert {fetch_url(url, credential)[0] for credential in original.credentials.values()} == {503}
+        assert "run `gridtwin credentials confirm`" in format_statuses(*fetch_status(supervisor.config))
         assert "are now those of 20" in run_command("credentials", "confirm", tmp_path, "--without", "operator")
         wait_until(lambda: fetch_url(url, original.credentials["ada"])[0] == 200)
         assert [fetch_url(url, credential)[0] for credential in original.credentials.values()] == [401, 401, 200, 200]

@@ -1,7 +1,5 @@
 """A cluster with the data and the kind of secrets that 0.4.0 wrote retires its cluster key."""
 
-
-
 import pytest
 from msgspec.structs import replace
 
@@ -22,7 +20,10 @@ from tests.compatibility.write_cluster_fixture import LAYOUT
 from tests.polling import retry_while_unavailable, wait_until
 from tests.support.credentials import create_cluster_key_secrets, derive_credential
 
-RECORDS = [CredentialRecord(Principal("operator", "ada", 2)), CredentialRecord(Principal("viewer", "operator", 1), True)]
+RECORDS = [
+    CredentialRecord(Principal("operator", "ada", 2)),
+    CredentialRecord(Principal("viewer", "operator", 1), True),
+]
 CREDENTIALS = {
     "initial": derive_credential("viewer", "viewer"),
     "issued": derive_credential("operator", "ada", 2),
@@ -41,7 +42,9 @@ def test_the_upgrade_and_a_restore_keep_exactly_the_credentials_in_use(tmp_path)
     extract_archive("cluster-0.4.0-final.tar.xz", directory := tmp_path / "grid")
     config = read_toml(config_path := directory / "cluster.toml", ClusterConfig)
     ports = {node.name: node.port for node in place_nodes(LAYOUT, (), None)}
-    save_config(replace(config, nodes=tuple(replace(node, port=ports[node.name]) for node in config.nodes)), config_path)
+    save_config(
+        replace(config, nodes=tuple(replace(node, port=ports[node.name]) for node in config.nodes)), config_path
+    )
     create_cluster_key_secrets(directory / "secrets")
     host_certificate, config = read_certificate(directory / "secrets/hosts/127.0.0.1.pem"), load_config(directory)
     with Supervisor(config_path) as supervisor:
@@ -61,7 +64,8 @@ def test_the_upgrade_and_a_restore_keep_exactly_the_credentials_in_use(tmp_path)
         assert Security.from_config(config).is_certificate_revoked(host_certificate)
         url = f"http://{config.get_nodes('api')[0].public_address}/v1/status"
         wait_until(lambda: fetch_url(url, CREDENTIALS["initial"])[0] == 200)
-    assert "No credential is valid yet" in run_command("restore", tmp_path / "backup", restored := tmp_path / "restored")
+    restored = tmp_path / "restored"
+    assert "No credential is valid yet" in run_command("restore", tmp_path / "backup", restored)
     assert not list(restored.glob("secrets/cluster*"))
     run_command("credentials", "confirm", restored)
     assert Security.from_config(load_config(restored)).is_certificate_revoked(host_certificate)

@@ -21,8 +21,9 @@ def confirm_credentials(
     ] = None,
 ) -> None:
     """After a restore, make the newest credentials that were found valid again. The cluster need not be running."""
+    from gridtwin.backup.registry_copies import copy_to_key_directories
     from gridtwin.backup.secret_files import describe_registry
-    from gridtwin.cli.registry_changes import create_editor
+    from gridtwin.cli.registry_changes import create_editor, report_warning
     from gridtwin.cluster.confirmation import confirm_registry, find_registries, read_candidates, select_registry
     from gridtwin.cluster.credential_upgrade import format_names
     from gridtwin.runtime.config_file import load_config
@@ -54,7 +55,7 @@ def confirm_credentials(
         typer.echo(f"except these, which another restore of this cluster has revoked or replaced: {names}")
 
     async def distribute(cluster: Connections) -> list[str]:
-        cluster.security.credentials.offer_registry(signed.data)
+        copy_to_key_directories(signed, cluster.security.credentials.ca_certificate, report_warning)
         return await create_editor(cluster).distribute_registry(config.nodes, retries=False)
 
     if names_left := run_operation(config, distribute):

@@ -54,7 +54,7 @@ class CredentialFollower:
         context.server.register(exchange.GetRegistry, self._get_registry)
         context.server.register(exchange.OfferRegistry, self._accept_offer)
         context.server.register(GetCredentialRecords, lambda _: self._verifier.records.get_records())
-        context.add_status("credentials", self._get_status)
+        context.add_status("access", lambda: {"credentials": self._get_status()})
 
     async def run(self) -> None:
         context = self._context
@@ -126,7 +126,8 @@ class CredentialFollower:
     def _get_status(self) -> dict[str, object]:
         security = self._context.security
         return {
-            "registry_number": self._verifier.registry.number if self._verifier.is_informed else 0,
+            "registry_number": self._verifier.registry.number,
+            "is_informed": self._verifier.is_informed,
             "has_node_certificate": security.identity is not None,
             "has_cluster_key": security.paths.cluster_keys[0].exists(),
         }

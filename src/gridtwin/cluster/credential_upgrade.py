@@ -21,7 +21,18 @@ def format_names(names: Sequence[str]) -> str:
 
 
 def has_credential_status(status: NodeStatus, name: str) -> bool:
-    return status.process is not None and bool(status.process.details.get("credentials", {}).get(name))
+    details = status.process.details if status.process else {}
+    return bool(details.get("access", {}).get("credentials", {}).get(name))
+
+
+def describe_pending_steps(statuses: Sequence[NodeStatus]) -> list[str]:
+    """Return the lines for `gridtwin cluster status`."""
+    running = [status for status in statuses if status.process and "access" in status.process.details]
+    if any(has_credential_status(status, "has_cluster_key") for status in running):
+        return ["Whoever reads a host's cluster.key can act as anyone; run `gridtwin credentials upgrade`"]
+    if running and not any(has_credential_status(status, "registry_number") for status in running):
+        return ["No credential is valid after the restore; run `gridtwin credentials confirm`"]
+    return []
 
 
 def require_node_certificates(statuses: Sequence[NodeStatus]) -> None:
