@@ -221,6 +221,15 @@ def test_a_fresh_agreement_spares_the_review_of_a_replay(world, sensor):
     assert world.publish_versions(7) == APPLIED
 
 
+def test_a_review_is_cancelled_once_flows_have_confirmed_the_report(world):
+    world.publish_versions(10)
+    world.add_reading(FAR_FLOW, 2, NEUTRAL)
+    assert world.publish_version(0.05) == WITHHELD
+    world.add_reading(NEAR_FLOW, world.time_s, AGREES)
+    world.publish_version(0.05)
+    assert (world.publish_versions(3), world.past_state_count) == (APPLIED, 0)
+
+
 def test_a_resent_flow_that_was_replaced_while_fresh_changes_no_report(world):
     world.add_reading(NEAR_FLOW, 0.2, DIFFERS)
     world.add_reading(NEAR_FLOW, 0.7, NEUTRAL)

@@ -163,15 +163,22 @@ class CrewReportTracker:
     ) -> None:
         """`unexplained_areas` still search for an explanation of their readings. `has_frame` is for the whole grid."""
         for item, frame, report in self._list_reports(frames):
-            if (state := item.state).overruled_at_us or item.watch is None:
-                continue
-            verdict = find_verdict(self._system, item.area, frame, states[item.area], report, as_of_us)
-            if verdict.outcome == Outcome.NEUTRAL and item.area in unexplained_areas:
-                verdict = Verdict(Outcome.UNDECIDED)
-            state.add_verdict(verdict, as_of_us, [area for area in item.watch.analog_areas if has_frame[area]])
-            is_idle = item.review is None or item.review.done()
-            if is_idle and state.is_covered and not state.is_disputed and state.list_unreviewed(as_of_us):
+            if not (state := item.state).overruled_at_us and item.watch is not None:
+                verdict = find_verdict(self._system, item.area, frame, states[item.area], report, as_of_us)
+                if verdict.outcome == Outcome.NEUTRAL and item.area in unexplained_areas:
+                    verdict = Verdict(Outcome.UNDECIDED)
+                state.add_verdict(verdict, as_of_us, [area for area in item.watch.analog_areas if has_frame[area]])
+                self._schedule_review(item)
+
+    def _schedule_review(self, item: _Tracked) -> None:
+        """Live flows often confirm a withheld report within a few versions, before its review has cost a past state."""
+        state, is_needed = item.state, bool(item.state.list_unreviewed(item.state.as_of_us))
+        if item.review is None or item.review.done():
+            if is_needed and state.is_covered and not state.is_disputed:
                 item.review = self._start_task(self._review_report(item))
+        elif not is_needed:
+            item.review.cancel()
+            state.finish_review([])
 
     def _list_reports(self, frames: Mapping[int, Frame | None]) -> list[tuple[_Tracked, Frame, CrewReport]]:
         return [
