@@ -375,7 +375,7 @@ def label_breakers(tables: Tables, tie_table: RecordArray, evidence: RecordArray
         is_inferred = (CLOSED if may_be_closed else OPEN) != reported
         if (
             may_be_closed == may_be_open
-            or (branch.is_overdue and end.report == OPEN and not may_be_closed)
+            or (branch.is_overdue and not end.is_override and not may_be_closed)
             or _is_opening_disputed(tables, index)
             or (not may_be_closed and _shows_flow(tables, index))
             or (
