@@ -120,8 +120,8 @@ def _check_isolation(simulation: Simulation, findings: Findings, by_second: Int6
 
 
 def measure_recovery_s(by_second: Int64Array, limit: CoreLimitSpec) -> float:
-    """Return the time from the end of `limit` until RECOVERY_SPAN_S have the median freshness from before it."""
-    earlier_ms = get_percentile_ms(by_second[: int(limit.start_s)], 50) or 0.0
+    """Return the time from the end of `limit` until RECOVERY_SPAN_S have the median of those before it."""
+    earlier_ms = get_percentile_ms(by_second[: int(limit.start_s)][-RECOVERY_SPAN_S:], 50) or 0.0
     end_s = limit.start_s + limit.duration_s
     for second in range(math.ceil(end_s), len(by_second) - RECOVERY_SPAN_S + 1):
         later_ms = get_percentile_ms(by_second[second : second + RECOVERY_SPAN_S], 50)

@@ -47,7 +47,11 @@ def classify_zeros(region: Region, evidence: Evidence, suspects: Int64Array) -> 
 
     is_quiet = is_dead | ~np.isin(np.arange(count), region.element_bus[is_live])
     parts = label_parts(region, is_joined & ~_find_branches(region, ~is_quiet[end_bus]))
-    is_proven = _find_witnessed_parts(evidence, parts)[parts]
+    active = readings[2 * count : region.layout.current_start, 0]
+    is_loaded = active["value"] ** 2 > SIGNIFICANT_SIGMAS**2 * active["variance"]
+    has_flow = _find_branches(region, is_loaded)
+    loaded_parts = parts[end_bus[_spread_to_ends(region, has_flow & is_joined)]]
+    is_proven = _find_witnessed_parts(evidence, parts, loaded_parts)[parts]
     # A part without a zero of its own is reported dead by those of the branches that lead to it.
     has_own_zero = np.isin(parts, parts[region.element_bus[is_zero.any(axis=1)]])
     subject_bus = region.element_bus.copy()
@@ -59,14 +63,12 @@ def classify_zeros(region: Region, evidence: Evidence, suspects: Int64Array) -> 
     # An outage upstream must not confirm an opening that was unproven before: the inputs may have hidden a reclosing.
     was_unproven = is_reported_open & ends["was_distrusted"] & ~_spread_to_ends(region, is_cut)
     is_proven |= _find_isolated_buses(region, evidence, is_cut) & ~np.isin(parts, parts[end_bus[was_unproven]])
-    active = readings[2 * count : region.layout.current_start, 0]
-    is_loaded = active["value"] ** 2 > SIGNIFICANT_SIGMAS**2 * active["variance"]
     is_unloaded = np.isfinite(active["variance"]) & ~is_loaded & ~np.isin(active["gateway"], suspects)
     is_idle = _spread_to_ends(region, is_cut | (~is_joined & _find_branches(region, is_unloaded)))
     is_expected = is_proven[region.element_bus]
     is_expected[2 * count :] |= (is_idle | is_proven[far_bus])[flow_ends]
 
-    is_doubted, has_flow = is_dead & ~is_proven, _find_branches(region, is_loaded)
+    is_doubted = is_dead & ~is_proven
     is_adjacent = (is_doubted[end_bus] | is_doubted[far_bus]) & ~_spread_to_ends(region, has_flow)
     is_end_unproven = (is_adjacent | is_reported_open) & ~_spread_to_ends(region, is_cut)
     may_be_cut = _find_branches(region, np.isin(parts, parts[is_doubted & ~is_unsupplied])[end_bus])
@@ -104,12 +106,16 @@ def _find_zero_voltages(region: Region, evidence: Evidence, is_live: BoolArray) 
     return np.asarray(is_zero)
 
 
-def _find_witnessed_parts(evidence: Evidence, parts: Int64Array) -> BoolArray:
-    """Return which of the buses' `parts` have a low voltage that is not exactly 0, or exact zeros of two gateways."""
+def _find_witnessed_parts(evidence: Evidence, parts: Int64Array, loaded_parts: Int64Array) -> BoolArray:
+    """Return which of the buses' `parts` have a low voltage that is not exactly 0, or exact zeros of two gateways.
+
+    Neighbouring gateways can restart together. So zeros prove nothing in `loaded_parts`, into which power still flows.
+    """
     voltages = evidence.readings[: len(parts), 1]
     is_low = np.isfinite(voltages["variance"]) & (voltages["value"] < DEAD_VOLTAGE_PU)
     witnesses = np.unique(np.column_stack([parts, voltages["gateway"]])[is_low], axis=0)
     is_witnessed = np.bincount(witnesses[:, 0], minlength=len(parts)) > 1
+    is_witnessed[loaded_parts] = False
     is_witnessed[parts[is_low & ~voltages["is_zero"]]] = True
     return is_witnessed
 
