@@ -31,12 +31,13 @@ from gridtwin.runtime.metadata_store import MetadataStore
 from gridtwin.runtime.rpc import RpcPool
 
 REQUEST_TIMEOUT_S = 1.0
-FORMAT_TIMEOUT_S = 30.0
+FORMAT_TIMEOUT_S = 120.0
+"""A member that starts to serve first loads its kernels."""
 POLL_INTERVAL_S = 0.1
 
 
 class FormatShard(msgspec.Struct):
-    """Makes a member of `shard` whose state is `empty` serve it."""
+    """Makes a member of `shard` whose state is `empty` serve it. Answered once it has opened its store."""
 
     shard: int
 
@@ -130,9 +131,12 @@ async def list_empty_members(membership: Membership, peers: RpcPool) -> list[str
 
 
 async def format_shard(members: Sequence[NodeConfig], shard: int, peers: RpcPool) -> None:
-    """Return once each of `members` serves `shard`, and reaches the others."""
-    for node in members:
-        await peers.get(node.rpc_address).call(FormatShard(shard), NoneType, FORMAT_TIMEOUT_S)
+    clients = [peers.get(node.rpc_address) for node in members]
+    await asyncio.gather(*(client.call(FormatShard(shard), NoneType, FORMAT_TIMEOUT_S) for client in clients))
+
+
+async def wait_for_contact(members: Sequence[NodeConfig], shard: int, peers: RpcPool) -> None:
+    """Return once the formatted `members` have heard from each other, and know what the shard lacks."""
     deadline_s = time.monotonic() + FORMAT_TIMEOUT_S
     while True:
         states = {name: status.state for name, status in (await fetch_log_statuses(members, peers)).items()}
