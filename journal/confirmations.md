@@ -66,6 +66,12 @@ as each of its earlier states: over 1,000 cases. It fails without the API node's
 checked store, which refused, so that it never declared the store lost. It has no workers or network, which is why it is not part of `tests/versions/simulation.py`.
 On real nodes: `tests/cluster/test_unlogged_version.py`, `test_rollback.py` and `tests/archive/test_logged_audit.py`.
 
+In a rolling upgrade from 0.4.0, with a `served-manifest.json` in place, the upgraded API node deleted the file. Its `/v1/audit` answered 503 until one log node was upgraded too. After both API disks were
+erased, the 4 records that upgraded nodes had stored on upgraded log nodes came back, and the 6 earlier ones did not.
+
+Two independent reproductions can no longer set their trigger. N201 waits for the file to appear. S2 (`--variant last-version`) expects a version to be served while every log node is paused, and now gets 503.
+`test_confirmations.py` covers both.
+
 ## Deleted
 
 `versions/manifest_file.py`, and the push of audit records between API nodes.

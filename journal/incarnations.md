@@ -58,6 +58,12 @@ During the work:
 the schedule did not show the first rule's absence, because the fence stopped the old nodes before they sent anything; the restored store now starts up to 5 s after the log nodes.
 Only the rule for joining is the product's code there; the other three are modelled, and `tests/cluster/test_incarnations.py` runs them on real processes.
 
+By hand, on three addresses with etcd and TLS: `init`, three exports, `bootstrap`, a backup, and a restore of two hosts while the third kept running. Its log node was fenced, refused its directory
+under the new configuration, and joined once restored. The first `bootstrap` failed there: it waited 30 s for the members to serve, and on the overloaded machine they took longer to load
+their kernels. It now ends when the disks are formatted. In a rolling upgrade from 0.4.0, an erased log node joined two members of that release.
+
+Of the independent reproductions, two with an S3 server (D4, D5) need `archive_is_redundant = true` since Y201, and were not run.
+
 ## Deleted
 
 `recover_membership` with its 15 s, `fetch_logged_version`, and the comparisons of `history_id` in the witness, the head's writer and the reader.

@@ -152,6 +152,19 @@ async def test_the_check_fails_without_a_rule(tmp_path, monkeypatch, owner, name
         await check_every_crash(tmp_path)
 
 
+async def test_only_the_first_commit_after_a_counted_write_reads_the_count(tmp_path):
+    world, step_counts = World(tmp_path), []
+    node = world.start_node()
+    await node.writer.start_term()
+    for time_us in range(1, 5):
+        if time_us == 3:
+            await node.answers.put_answer("key", b"answer")
+        world.step_count = 0
+        await node.writer.commit_version(time_us, time_us, "", ())
+        step_counts.append(world.step_count)
+    assert step_counts == [2, 2, 3, 2]
+
+
 async def test_a_leader_that_has_not_noticed_a_rollback_gives_up_the_store(tmp_path):
     world = World(tmp_path)
     node = world.start_node()
