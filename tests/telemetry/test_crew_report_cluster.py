@@ -19,7 +19,7 @@ from gridtwin.model.times import get_system_time_us, parse_time
 from gridtwin.runtime.profile import load_gateway_profiles, load_profile
 from gridtwin.telemetry.layout import STATUS_LOOKBACK_US
 from gridtwin.verification.model_edits import EditedModel
-from tests.estimation.support import create_case
+from tests.estimation.support import create_case, find_meshed_branches, replace_branches
 from tests.history.support import (
     create_supervisor,
     deliver_readings,
@@ -64,10 +64,13 @@ async def test_a_contradicted_report_returns_neither_in_an_outage_nor_after_a_re
 
 
 @pytest.fixture
-async def site(small_system, tmp_path):
+async def site(request, small_system, tmp_path):
     """A cluster in which only the sensors of one breaker report, so that no flow tells its position."""
     periodic = replace(small_system.sensors, is_on_change=np.zeros(len(small_system.sensors), np.bool_))
-    system = build_system(small_system.grid, periodic, 4)
+    grid, zeros = small_system.grid, np.zeros(len(small_system.grid.branches))
+    if getattr(request, "param", None) == "uncharged":
+        grid = replace_branches(grid, from_susceptance_pu=zeros, to_susceptance_pu=zeros)
+    system = build_system(grid, periodic, 4)
     sensors = np.flatnonzero((system.sensors.kind == SensorKind.BREAKER) & (system.sensor_target_index == 0))
     sensor_ids = [sensor_id.decode() for sensor_id in system.sensors.id[sensors]]
 
@@ -257,6 +260,27 @@ async def test_late_flows_withhold_a_report_until_a_history_node_has_reviewed_th
     labels = {item["id"]: item["position"]["label"] for item in state["breakers"]}
     breaker_ids = site.system.sensors.id[site.system.breakers.sensor_index[[0, breaker]]]
     assert [labels[item.decode()] for item in breaker_ids] == ["inferred", "unknown"]
+
+
+@pytest.mark.parametrize("site", ["uncharged"], indirect=True)
+async def test_a_trip_late_in_a_replay_overrules_the_reports_at_both_ends(site):
+    """Without charging, no flow tells which end is open. The start of the replay withholds both reports meanwhile."""
+    system, branch = site.system, int(find_meshed_branches(site.system, False, 2)[1])
+    cases = create_case(system), create_case(system, open_ends=[(branch, 0), (branch, 1)])
+    await site.client.withdraw_override("breaker_position", site.sensor_ids[0], reason="not needed")
+    for side in (0, 1):
+        sensor_id = system.sensors.id[system.breakers.sensor_index[cases[0].find_breaker(branch, side)]].decode()
+        await site.client.report_breaker(sensor_id, "closed", reason="seen on site", duration_s=3600)
+    sensors, times_us = (
+        np.flatnonzero(system.sensors.kind != SensorKind.BREAKER),
+        get_system_time_us() + np.array([0, 7_000_000]),
+    )
+    await wait_until_expired(site.client, times_us[-1])
+    values = np.concatenate([case.value[sensors] for case in cases])
+    await deliver_readings(site.supervisor, system, np.tile(sensors, 2), np.repeat(times_us, len(sensors)), values)
+    async with asyncio.timeout(TIMEOUT_S):
+        while not all(item.overruled_at for item in await site.client.list_overrides()):
+            await asyncio.sleep(0.2)
 
 
 async def test_a_failing_contact_does_not_overrule_a_report_that_flows_confirm(site):

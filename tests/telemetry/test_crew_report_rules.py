@@ -295,7 +295,8 @@ def test_the_marks_of_release_0_4_0_still_count(world):
 
 
 @pytest.mark.parametrize(("report_age_s", "expected_us"), [(60, AS_OF_US), (0, 0)])
-def test_newer_flows_overrule_reports_although_they_do_not_tell_the_open_end(report_age_s, expected_us):
+@pytest.mark.parametrize("is_withheld", [False, True])
+def test_newer_flows_overrule_reports_although_they_do_not_tell_the_open_end(report_age_s, expected_us, is_withheld):
     charged = create_system(120, 1)
     zeros = np.zeros(len(charged.grid.branches))
     grid = replace_branches(charged.grid, from_susceptance_pu=zeros, to_susceptance_pu=zeros)
@@ -305,13 +306,14 @@ def test_newer_flows_overrule_reports_although_they_do_not_tell_the_open_end(rep
     (frame,), rows = case.get_frames(), [case.find_breaker(branch, side) for side in (0, 1)]
     created_at_us = AS_OF_US - report_age_s * 10**6
     reports = [CrewReport(row, created_at_us, Position.CLOSED, 2 * AS_OF_US, row, Evidence.NONE, []) for row in rows]
-    for report in reports:
+    frame.breakers["evidence"][rows] = Evidence.NONE
+    for report in () if is_withheld else reports:
         apply_report(frame, report, AS_OF_US)
     estimate = estimate_frames(system, [frame], AS_OF_US)
     assert estimate.breakers["label"][rows].tolist() == [Label.UNKNOWN] * 2
     for report in reports:
         state = create_state(report)
-        state.add_verdict(find_verdict(system, 0, frame, estimate, report, AS_OF_US), AS_OF_US, [0])
+        state.add_verdict(find_verdict(system, 0, frame, estimate, report, AS_OF_US, True), AS_OF_US, [0])
         assert state.overruled_at_us == expected_us
 
 

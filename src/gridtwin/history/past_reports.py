@@ -9,6 +9,7 @@ from gridtwin.history.shard_client import get_area_cuts
 from gridtwin.log.client import ShardClient
 from gridtwin.log.head.manifest import Manifest
 from gridtwin.model.frame import CrewReport, Evidence, Frame
+from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.system import System
 from gridtwin.telemetry.crew_reports.client import SummaryQuery
 from gridtwin.telemetry.crew_reports.core import Cursor, ReportId, ReportState, create_state, get_report_id
@@ -55,7 +56,11 @@ class PastReports:
         frames: Mapping[int, Frame],
         assumed: ReportId | None = None,
     ) -> Decisions:
-        """`frames` are those of `time_us` in the cuts of `known_at`. The report `assumed` applies without a proof."""
+        """`frames` are those of `time_us` in the cuts of `known_at`.
+
+        The report `assumed` applies without a proof, and so does an uncontested one at the other end of its branch:
+        flows may exclude only the two together, and must then overrule both.
+        """
         decisions = Decisions({assumed} if assumed else set(), set())
         reports = [(area, item) for area, frame in frames.items() for item in frame.reports or ()]
         if not (reports := [(area, item) for area, item in reports if get_report_id(item) != assumed]):
@@ -69,12 +74,16 @@ class PastReports:
         for area, report in reports:
             state = base_states.get(get_report_id(report)) or create_state(report)
             later = later_states.get(state.id)
-            if state.overruled_at_us or (later and 0 < later.overruled_at_us <= time_us):
+            is_far_end = assumed is not None and report.breaker_key == assumed[0] ^ 1
+            known_until_us = time_us - is_far_end * MAX_READING_AGE_US
+            if state.overruled_at_us or (later and 0 < later.overruled_at_us <= known_until_us):
                 decisions.overruled.add(state.id)
                 continue
             state.add_frame(report, time_us)
             start_us = min((cursor.as_of_us for cursor in state.cursors.values()), default=state.created_at_us)
-            if state.is_uncontested(report) and start_us >= (base.as_of_us if base else time_us) - MAX_CURSOR_LAG_US:
+            if is_far_end and state.is_uncontested(report):
+                decisions.applied.add(state.id)
+            elif state.is_uncontested(report) and start_us >= (base.as_of_us if base else time_us) - MAX_CURSOR_LAG_US:
                 breaker = int(system.partition.breaker_start[area]) + report.row
                 candidates.append(_PastReport(breaker, report, state, later))
         if candidates:

@@ -28,12 +28,15 @@ def get_sensor_keys(system: System, sensor_index: NDArray[Any]) -> NDArray[Any]:
     return sensor_index if system.keys is None else system.keys.sensor_key[sensor_index]
 
 
-def list_element_keys(system: System, kind: str, rows: slice = slice(None)) -> Int64Array:
+def list_element_keys(system: System, kind: str, rows: slice | NDArray[Any] = slice(None)) -> Int64Array:
     """Return the permanent key of each bus, branch or breaker in `rows`."""
     if kind == "bus":
         return system.grid.buses.id[rows]
-    branch_key, breakers = get_branch_keys(system).astype(np.int64), system.breakers
-    return branch_key[rows] if kind == "branch" else 2 * branch_key[breakers.branch_index[rows]] + breakers.side[rows]
+    if kind == "branch":
+        return get_branch_keys(system)[rows].astype(np.int64)
+    branches = system.breakers.branch_index[rows]
+    branch_keys = branches if system.keys is None else system.keys.branch_key[branches]
+    return 2 * branch_keys.astype(np.int64) + system.breakers.side[rows]
 
 
 def get_element_keys(grid: Grid, sensors: Sensors, branch_key: IndexArray) -> Int64Array:

@@ -1,6 +1,7 @@
 """Lists the crew reports in force for a table's frames, each with the newest reading of its breaker's sensors."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from itertools import islice
 
 import numpy as np
 
@@ -8,10 +9,9 @@ from gridtwin.arrays import IndexArray, RecordArray
 from gridtwin.model.catalog import list_element_keys
 from gridtwin.model.frame import CrewReport, Evidence, StatusEvidence
 from gridtwin.model.sensors import Position
+from gridtwin.model.system import System, list_area_rows
 from gridtwin.protocol.overrides import OverrideIndex
 from gridtwin.telemetry.layout import TableLayout
-
-_POSITIONS = int(Position.OPEN), int(Position.CLOSED)
 
 
 def list_reports(
@@ -28,49 +28,52 @@ def list_reports(
 
     `overrides` are the active rows of `index`. `collect_sensor_evidence` treats each given member as a breaker.
     """
+    system, groups = layout.system, layout.breaker_groups
+    first_rows = np.full(len(layout.breaker_start), -1)
     row_counts = layout.breaker_start[areas + 1] - layout.breaker_start[areas]
-    first_rows = dict(zip(areas.tolist(), (np.cumsum(row_counts) - row_counts).tolist(), strict=True))
-    overrides = overrides[overrides["position"] > 0]
-    report_areas = layout.gateway_area[layout.sensor_gateway[overrides["sensor_index"]]].tolist()
+    first_rows[areas] = np.cumsum(row_counts) - row_counts
+    report_areas = layout.gateway_area[layout.sensor_gateway[overrides["sensor_index"]]]
+    is_listed = (overrides["position"] > 0) & (first_rows[report_areas] >= 0)
+    is_listed &= (overrides["overruled_at_us"] == 0) | (overrides["overruled_at_us"] > as_of_us)
+    if not is_listed.any():
+        return {}
+    overrides, report_areas = overrides[is_listed], report_areas[is_listed]
+    targets = system.sensor_target_index[overrides["sensor_index"]]
+    area_rows = targets - layout.breaker_start[report_areas]
+    rows = first_rows[report_areas] + area_rows
+    members = groups.members[list_area_rows(groups.start, targets)]
+    statuses = _iterate_statuses(system, slots, index, as_of_us, members, collect_sensor_evidence(members))
+    columns = (
+        report_areas,
+        groups.start[targets + 1] - groups.start[targets],
+        list_element_keys(system, "breaker", targets),
+        overrides,
+        area_rows,
+        breakers["evidence"][rows],
+    )
     reports: dict[int, list[CrewReport]] = {}
-    groups, system = layout.breaker_groups, layout.system
-    for area, override in zip(report_areas, overrides.tolist(), strict=True):
-        created_at_us, expires_at_us, overruled_at_us, disputed_at_us, confirmed_at_us, sensor, position = override
-        if area not in first_rows or 0 < overruled_at_us <= as_of_us:
-            continue
-        breaker = int(system.sensor_target_index[sensor])
-        members = groups.members[groups.start[breaker] : groups.start[breaker + 1]]
-        statuses = []
-        for member, row in zip(
-            members["sensor_index"].tolist(), collect_sensor_evidence(members).tolist(), strict=True
-        ):
-            time_us, age_us, _, status_position, status_evidence, *_ = row
-            suppressions = [item for item in index.list_suppressions(member) if item.created_at_us <= as_of_us]
-            is_good = status_position in _POSITIONS and not slots["stamp"][member] & 0xFF
-            statuses.append(
-                StatusEvidence(
-                    system.sensors.id[member].decode(),
-                    time_us,
-                    age_us,
-                    status_position if is_good and status_evidence != Evidence.BAD_QUALITY else 0,
-                    status_evidence,
-                    suppressions[-1].expires_at_us if suppressions else 0,
-                )
-            )
-        area_row = breaker - int(layout.breaker_start[area])
-        target = breakers[first_rows[area] + area_row]
-        report = CrewReport(
-            int(list_element_keys(system, "breaker", slice(breaker, breaker + 1))[0]),
-            created_at_us,
-            position,
-            expires_at_us,
-            area_row,
-            int(target["evidence"]),
-            statuses,
-            disputed_at_us if disputed_at_us <= as_of_us else 0,
-            confirmed_at_us,
+    for area, sensor_count, key, override, row, evidence in zip(*(item.tolist() for item in columns), strict=True):
+        created_at_us, expires_at_us, _, disputed_at_us, confirmed_at_us, _, position = override
+        own, marks_us = (
+            list(islice(statuses, sensor_count)),
+            (disputed_at_us * (disputed_at_us <= as_of_us), confirmed_at_us),
         )
+        report = CrewReport(key, created_at_us, position, expires_at_us, row, evidence, own, *marks_us)
         reports.setdefault(area, []).append(report)
-        if report.evidence == Evidence.FRESH and target["position"] != position:
-            target["evidence"] = Evidence.CONFLICT
+    is_conflict = (breakers["evidence"][rows] == Evidence.FRESH) & (breakers["position"][rows] != overrides["position"])
+    breakers["evidence"][rows[is_conflict]] = Evidence.CONFLICT
     return reports
+
+
+def _iterate_statuses(
+    system: System, slots: RecordArray, index: OverrideIndex, as_of_us: int, members: RecordArray, rows: RecordArray
+) -> Iterator[StatusEvidence]:
+    sensors = members["sensor_index"]
+    is_good = (slots["stamp"][sensors] & 0xFF == 0) & (rows["evidence"] != Evidence.BAD_QUALITY)
+    is_good &= (rows["position"] == Position.OPEN) | (rows["position"] == Position.CLOSED)
+    fields = rows["last_report_time_us"], rows["evidence_age_us"], rows["position"] * is_good, rows["evidence"]
+    for sensor, sensor_id, time_us, age_us, position, evidence in zip(
+        *(item.tolist() for item in (sensors, system.sensors.id[sensors], *fields)), strict=True
+    ):
+        ends_us = [item.expires_at_us for item in index.list_suppressions(sensor) if item.created_at_us <= as_of_us]
+        yield StatusEvidence(sensor_id.decode(), time_us, age_us, position, evidence, max(ends_us, default=0))

@@ -13,6 +13,7 @@ from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.log.client import ShardClient
 from gridtwin.log.head.manifest import Manifest
 from gridtwin.model.frame import CrewReport, Frame
+from gridtwin.model.sensors import Position
 from gridtwin.model.state import State
 from gridtwin.model.system import System
 from gridtwin.telemetry import client
@@ -162,9 +163,18 @@ class CrewReportTracker:
         has_frame: BoolArray,
     ) -> None:
         """`unexplained_areas` still search for an explanation of their readings. `has_frame` is for the whole grid."""
-        for item, frame, report in self._list_reports(frames):
+        reports = self._list_reports(frames)
+        closed_ends = {
+            (item.area, report.breaker_key)
+            for item, _, report in reports
+            if report.position == Position.CLOSED and item.state.is_uncontested(report)
+        }
+        for item, frame, report in reports:
             if not (state := item.state).overruled_at_us and item.watch is not None:
-                verdict = find_verdict(self._system, item.area, frame, states[item.area], report, as_of_us)
+                is_far_end_closed = closed_ends.issuperset((item.area, report.breaker_key ^ side) for side in (0, 1))
+                verdict = find_verdict(
+                    self._system, item.area, frame, states[item.area], report, as_of_us, is_far_end_closed
+                )
                 if verdict.outcome == Outcome.NEUTRAL and item.area in unexplained_areas:
                     verdict = Verdict(Outcome.UNDECIDED)
                 state.add_verdict(verdict, as_of_us, [area for area in item.watch.analog_areas if has_frame[area]])
