@@ -94,8 +94,8 @@ async def test_only_a_refused_credential_ends_a_connection_without_a_body(cluste
     assert "Connection" not in (await cluster.request("GET", "/v1/audit")).headers
 
 
-async def test_pings_are_answered_and_count_as_messages(cluster, monkeypatch):
-    monkeypatch.setattr(limits, "SOCKET_MESSAGES", RateLimit("socket_messages", 1e-6, 3))
+async def test_pings_are_answered_up_to_their_limit(cluster, monkeypatch):
+    monkeypatch.setattr(limits, "SOCKET_PINGS", RateLimit("socket_pings", 1e-6, 3))
     socket = await cluster.open_socket(autoping=False)
     for _ in range(3):
         await socket.ping(b"data")

@@ -24,6 +24,8 @@ BULK = RateLimit("bulk", 20, 200)
 WRITE = RateLimit("write", 10, 200)
 SOCKET_MESSAGES = RateLimit("socket_messages", 500, 1000)
 """Per connection."""
+SOCKET_PINGS = RateLimit("socket_pings", 10, 50)
+"""Per connection, with pongs."""
 SUBSCRIPTION_CHANGES = RateLimit("subscription_changes", 10, 50)
 """Per connection."""
 SIGN_IN = RateLimit("sign_in", 0.5, 200)

@@ -24,14 +24,11 @@ class KeyDirectory:
         self.path = path or _get_root() / ca_certificate.fingerprint(hashes.SHA256()).hex()[:16]
         self.key_path = self.path / "backup.key"
 
-    def save_key(self, key: BackupKey) -> bool:
-        """Return whether it was not there before."""
-        if self.key_path.exists() and self.key_path.read_bytes() == key.encode():
-            return False
-        self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        write_file_atomically(self.key_path, key.encode())
-        sync_directory(self.path.parent)
-        return True
+    def save_key(self, key: BackupKey) -> None:
+        if not self.key_path.exists() or self.key_path.read_bytes() != key.encode():
+            self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+            write_file_atomically(self.key_path, key.encode())
+            sync_directory(self.path.parent)
 
     def save_registry(self, signed: SignedRegistry) -> None:
         name = f"{format_incarnation(signed.registry.incarnation_id)}.registry"

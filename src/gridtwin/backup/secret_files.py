@@ -67,8 +67,7 @@ async def record_backup_target(backup: Backup, config: ClusterConfig, editor: Re
     keys, signed = KeyDirectory(authority.certificate), await editor.fetch_registry()
     target = BackupTarget(backup.location, backup.endpoint_url, str(keys.path))
     try:
-        if keys.save_key(derive_backup_key(authority)):
-            report(f"The backup's secrets are encrypted with {keys.key_path}. Keep a copy of that file elsewhere.")
+        keys.save_key(derive_backup_key(authority))
         if signed is not None:
             keys.save_registry(signed)
     except OSError as error:

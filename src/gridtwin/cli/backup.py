@@ -1,5 +1,6 @@
 """`gridtwin backup` and `gridtwin restore`."""
 
+import os
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -38,10 +39,13 @@ def create_backup(
 ) -> None:
     """Copy what the running cluster has added since the last backup there. Its secrets are encrypted."""
     from gridtwin.backup.create import BackupRun
+    from gridtwin.backup.key_directory import KeyDirectory
     from gridtwin.backup.verification import find_damage
     from gridtwin.errors import InvalidInputError
     from gridtwin.model.times import format_time
+    from gridtwin.runtime.authority import read_certificate
     from gridtwin.runtime.config_file import load_config, resolve_config_path
+    from gridtwin.runtime.secret_paths import SecretPaths
 
     backup, path = _open_backup(location, endpoint_url), resolve_config_path(config_path)
     number, state, copied_bytes = run_operation(
@@ -51,6 +55,9 @@ def create_backup(
         f"Snapshot {number} has versions up to {state.version}, as of {format_time(state.as_of_us)}; "
         f"{copied_bytes / 2**20:.1f} MiB of the log were new"
     )
+    keys = KeyDirectory(read_certificate(SecretPaths.from_config(load_config(path)).ca_certificate))
+    if os.path.exists(keys.key_path):
+        typer.echo(f"Its secrets are encrypted with {keys.key_path}. Keep a copy of that file elsewhere.")
     if verify and (problems := list(find_damage(backup, number))):
         _report_progress("\n".join(problems))
         raise InvalidInputError(f"{backup.location} has {len(problems)} damaged objects; back up to a new location")

@@ -4,6 +4,7 @@ It is derived from the authority's key, so it is the same for every backup. A sh
 field that meets the axis at the key (Shamir's scheme with a threshold of 2), so one share says nothing about it.
 """
 
+import codecs
 import hashlib
 import hmac
 import re
@@ -71,7 +72,7 @@ def _encode_point(x: int, y: int) -> bytes:
 def _read_point(path: Path) -> tuple[int, int]:
     try:
         with path.open("rb") as file:
-            match = _POINT_PATTERN.fullmatch(file.read(1024))
+            match = _POINT_PATTERN.fullmatch(file.read(1024).removeprefix(codecs.BOM_UTF8))
     except OSError as error:
         raise InvalidInputError(f"key_file={str(path)!r} is unreadable: {error.strerror}") from error
     if match is None or max(point := (int(match[1], 16), int(match[2], 16))) >= _PRIME:

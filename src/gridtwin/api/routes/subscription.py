@@ -53,15 +53,17 @@ class _Connection:
     async def receive_messages(self) -> None:
         """Return when the client closes; raise a GridtwinError if it breaks the protocol or a limit."""
         message_bucket = TokenBucket(limits.SOCKET_MESSAGES)
+        ping_bucket = TokenBucket(limits.SOCKET_PINGS)
         change_bucket = TokenBucket(limits.SUBSCRIPTION_CHANGES)
         feed, wake_sender = self._services.feed, self._may_send.set
         try:
             while (frame := await self._socket.receive()).type in _DATA_TYPES + _CONTROL_TYPES:
-                message_bucket.take_token()
-                if frame.type == WSMsgType.PING:
-                    await self._socket.pong(frame.data)
                 if frame.type in _CONTROL_TYPES:
+                    ping_bucket.take_token()
+                    if frame.type == WSMsgType.PING:
+                        await self._socket.pong(frame.data)
                     continue
+                message_bucket.take_token()
                 try:
                     message = _decoder.decode(frame.data)
                 except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
