@@ -71,7 +71,8 @@ without a restart. The listed credentials remain computable from old copies of `
 
 Tried on three hosts on loopback, from the installed 0.4.0, once with TLS and etcd and once with neither: mixed releases, the upgrade, a revoked person, a revoked and re-exported host, and a
 restore of the old backup. A forged credential was accepted before the upgrade and refused after it. The longest pause of versions during the upgrade was 0.33 s with TLS (over 20 s, with the three etcd
-restarts) and 0.91 s without, at a version interval of 0.2 s and without gateways' load; one run each.
+restarts) and 0.91 s without, at a version interval of 0.2 s and without gateways' load; one run each. On one machine, `cluster restart` and `credentials upgrade` also ran
+beside 0.4.0's simulator and subscriber, which both continued. On loopback each RPC connection is opened again at the switch, so a few attempts fail.
 
 ## Checks
 
