@@ -6,7 +6,9 @@ import pytest
 from gridtwin.estimation.checkpoints import Section, encode_section, read_section
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.model.state import Label
+from tests.estimation.test_switching_sequences import list_false_values, run_rapid_sequence
 from tests.estimation.timeline import GENERATORS, Timeline, create_ring_system, import_tables
+from tests.support.instances import replay_seed
 
 INTERFACES = {
     "live": lambda timeline: timeline.samples[-1].state,
@@ -100,3 +102,28 @@ def test_sections_are_read_back_and_do_not_disturb_the_rest_of_a_checkpoint(size
     for estimator, item in zip(estimators, (checkpoint, extended), strict=True):
         estimator.adopt(0, None, item)
     assert estimators[0].create_checkpoints([0]) == estimators[1].create_checkpoints([0])
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(200916, id="E6: a load's change is missed until its slow scan"),
+        pytest.param(350112, id="E6: one wrong location explains two changes in one scan interval"),
+        pytest.param(441025, id="E16: a stuck capacitor in bursts of noise"),
+        pytest.param(460814, id="a doubt about a noisy scan ends before the next scan"),
+        pytest.param(460624, id="a rejected scan is accepted again before the next scan"),
+        pytest.param(461498, id="an unmetered injection follows from flows that misfit their readings"),
+        pytest.param(461236, id="a past state fuses readings from both sides of a step"),
+        pytest.param(700279, id="flows show an opening that no version has"),
+        pytest.param(461638, id="E4: the doubt about an inverted status comes and goes"),
+        pytest.param(461942, id="E4: old readings of an idle branch fit its inverted status"),
+    ],
+)
+async def test_an_instance_has_no_lasting_false_value_and_no_false_past_state(seed):
+    result = await replay_seed(seed)
+    assert set(result.list_failures()) <= {"coverage"}, result.examples
+
+
+def test_a_trip_and_a_reclosing_between_two_status_scans_leave_no_false_value():
+    timeline, changes = run_rapid_sequence(10072, status_period_s=2)
+    assert list_false_values(timeline) == [], changes

@@ -6,6 +6,7 @@ from dataclasses import astuple
 import numpy as np
 
 from gridtwin.history.estimator import VERSION_OFFSETS_US, PastEstimate, Version
+from gridtwin.history.procedure import run_procedure
 from gridtwin.model.sensors import Readings
 from gridtwin.model.tables import select_rows
 from gridtwin.telemetry.layout import TableLayout
@@ -64,13 +65,11 @@ class LateTimeline(Timeline):
         time_us = convert_time(time_s)
         versions = [self.find_version(time_us + offset_us - 1) for offset_us in VERSION_OFFSETS_US]
         estimate = PastEstimate(self.system, time_us, self.build_frames(time_us), versions)
-        latest = self.find_version(math.inf) if estimate.needs_lag_variances else None
-        if estimate.compared_areas:
-            estimate.add_base_frames(self.build_frames(time_us, versions[0].as_of_us))
-        earlier_frames = {}
-        while times_us := estimate.list_missing_times(earlier_frames):
-            earlier_frames |= {item: self.build_frames(item) for item in times_us}
-        return estimate.compute_state(earlier_frames, latest)
+
+        def build_frames(request):
+            return self.build_frames(request.time_us, versions[0].as_of_us if request.is_as_known_at_base else math.inf)
+
+        return run_procedure(estimate, build_frames, self.find_version(math.inf))
 
 
 def concatenate_readings(parts):

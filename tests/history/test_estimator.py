@@ -97,6 +97,13 @@ def test_an_area_whose_search_exceeds_the_budget_is_unknown_or_keeps_its_version
     check_state(case, state)
 
 
+@pytest.mark.parametrize("max_cost", [0, 45])
+def test_past_flows_far_from_a_trip_are_within_six_sigma(small_system, small_budget, monkeypatch, max_cost):
+    monkeypatch.setattr("gridtwin.history.innovations.MAX_OPTIONAL_COST", max_cost)
+    base, case = create_case(small_system).estimate(), create_case(small_system, open_ends=[(BRANCH, 0), (BRANCH, 1)])
+    check_state(case, create_estimate(case, create_versions(case, base, later=case.estimate())).compute_state({}))
+
+
 def test_a_version_that_fits_the_readings_needs_no_estimate(small_system, small_budget):
     case = create_case(small_system)
     base = case.estimate()

@@ -14,7 +14,10 @@ from tests.estimation.support import create_case
 def check_state(system, past, versions, is_exempt=False, is_obsolete=False, is_later_settled=True):
     """The first two of `versions` are earlier than `past`, and the others later."""
     masks = (np.full(len(past.buses), value) for value in (is_exempt, is_obsolete, False))
-    widen_unconfirmed_values(system, past, Surroundings(versions[:2], versions[2:], is_later_settled), *masks)
+    surroundings = Surroundings(versions[:2], versions[2:], is_later_settled)
+    widen_unconfirmed_values(
+        system, past, surroundings, *masks, np.full((len(past.buses) + len(past.branches), 4), np.nan)
+    )
 
 
 @pytest.fixture

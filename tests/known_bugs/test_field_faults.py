@@ -25,10 +25,7 @@ def create_case(reason, *values):
     [
         create_case("E1: a false value lasts over 1 s in some random instances", 300050, "false_value"),
         create_case("E2: a gateway that freezes with its noise hides a trip", 201254, "wrong_breaker"),
-        create_case("E3: one of two unmeasured parallel lines trips with stuck statuses", 330072, "wrong_breaker"),
-        create_case("E6: a load's change is missed until its slow scan", 200916, "false_value"),
         create_case("E11: values that the readings determine are withheld", 200023, "coverage"),
-        create_case("E16: a stuck capacitor in bursts of noise gives a false value", 441025, "false_value"),
     ],
 )
 async def test_a_random_instance_keeps_the_promises(seed, failure):
@@ -41,12 +38,6 @@ async def test_a_random_instance_keeps_the_promises(seed, failure):
 async def test_a_trip_that_only_neighbours_show_gives_no_wrong_breaker(seed):
     result = await replay_seed(seed, faults=["frozen_with_noise"], fault_counts=[1])
     assert "wrong_breaker" not in result.list_failures(), result.examples
-
-
-@mark_open_bug("E6: one wrong location explains two changes in one scan interval")
-async def test_two_changes_in_one_scan_interval_give_no_false_value():
-    result = await replay_seed(350112)
-    assert "false_value" not in result.list_failures(), result.examples
 
 
 @mark_open_bug("E7: wrong connections fit as one bad meter, or as a failed gateway")

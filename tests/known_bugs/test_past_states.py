@@ -3,24 +3,14 @@
 import numpy as np
 import pytest
 
-from benchmarks.replay.instances import replay_instance
-from benchmarks.replay.pipeline import START_US, PipelineOptions
 from gridtwin.model.state import Label
-from gridtwin.simulator.instances import InstanceSpace, create_instance
 from gridtwin.telemetry.layout import STATUS_LOOKBACK_US
 from tests.estimation.timeline import create_ring_system, list_points
 from tests.history.late_timeline import LateTimeline, convert_time
 from tests.history.test_late_readings import end_delays
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="E4: an error that versions hold for seconds is in past states")
-async def test_a_random_instance_has_no_false_past_state():
-    instance = create_instance(17, START_US, InstanceSpace())
-    result, _ = await replay_instance(instance, PipelineOptions(100.0, keeps_entries=True))
-    assert "past_state" not in result.list_failures(), result.examples
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="H10, E14: inferred values of a brief step stay wide")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="H10: inferred values of a brief step stay wide")
 def test_a_brief_step_leaves_every_sigma_narrow():
     timeline = LateTimeline(create_ring_system(omitted=["p5", "q5"]))
     timeline.advance(5)
@@ -33,7 +23,9 @@ def test_a_brief_step_leaves_every_sigma_narrow():
     assert timeline.compute_past_state(5.7).buses[timeline.find_bus(5), 2]["sigma"] < 2
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="S27: a setting that is not repeated has no evidence after 16 s")
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="S27: a setting that is not repeated has no evidence after 16 s"
+)
 def test_a_setting_that_is_not_repeated_stays_observed():
     timeline = LateTimeline(create_ring_system())
     timeline.lookback_us = STATUS_LOOKBACK_US
@@ -44,7 +36,9 @@ def test_a_setting_that_is_not_repeated_stays_observed():
     assert (timeline.compute_past_state(19.5).settings["label"] == Label.OBSERVED).all()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="E19: a rejection that the base lacks has the state's time as `since`")
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="E19: a rejection that the base lacks has the state's time as `since`"
+)
 def test_a_late_rejection_has_the_time_at_which_the_error_began():
     timeline = LateTimeline(create_ring_system())
     timeline.advance(5)

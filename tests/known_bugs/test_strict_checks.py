@@ -10,7 +10,6 @@ from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.model.sensors import SensorKind
 from gridtwin.simulator.instances import InstanceSpace, create_instance
-from gridtwin.verification.accuracy import SampleEvaluation
 from gridtwin.verification.exemptions import MIN_ENERGIZED_VOLTAGE_PU, Pocket
 from tests.estimation.support import (
     assert_matches_reference,
@@ -21,7 +20,6 @@ from tests.estimation.support import (
 )
 from tests.estimation.test_bad_data import find_flow_sensors
 from tests.estimation.test_unreported_trips import ANY_FAULTS, assert_no_wrong_answers, replay_seed
-from tests.history.test_estimator import BRANCH, check_state, create_estimate, create_versions
 
 
 def expect_failure(reason):
@@ -32,16 +30,6 @@ def expect_failure(reason):
 @pytest.fixture(scope="module")
 def system():
     return create_system(1000, 8)
-
-
-@expect_failure("E14, E21: outside the excerpt, a flow keeps its sigma although a trip has moved it by up to 1 MW")
-@pytest.mark.parametrize("max_cost", [0, 45])
-def test_past_flows_after_a_trip_are_within_six_sigma(small_system, monkeypatch, max_cost):
-    limits = {"MAX_OPTIONAL_COST": max_cost, "AREA_COST": 0, "HALO_HOP_COUNT": 2, "MAX_EXCERPT_SHARE": 1.0}
-    for name, value in limits.items():
-        monkeypatch.setattr(f"gridtwin.history.innovations.{name}", value)
-    base, case = create_case(small_system).estimate(), create_case(small_system, open_ends=[(BRANCH, 0), (BRANCH, 1)])
-    check_state(case, create_estimate(case, create_versions(case, base, later=case.estimate())).compute_state({}))
 
 
 LOW_COVERAGE = expect_failure("E11: too many values around the fault are withheld")
@@ -101,13 +89,6 @@ SPARSE_SPACE = InstanceSpace(
 async def test_energization_is_right_without_the_exemption_for_closed_statuses(monkeypatch):
     monkeypatch.setattr(Pocket, "_find_live_buses", lambda pocket: pocket.value > MIN_ENERGIZED_VOLTAGE_PU)
     await assert_instance_passes(25, SPARSE_SPACE)
-
-
-@expect_failure("E8: values are inferred from the model's zero injection at a bus that has an unmodelled load")
-async def test_no_inferred_value_depends_on_a_wrong_zero_injection(monkeypatch):
-    estimate = SampleEvaluation._estimate
-    monkeypatch.setattr(SampleEvaluation, "_estimate", lambda *arguments: estimate(*arguments[:3]))
-    await assert_instance_passes(21, SPARSE_SPACE)
 
 
 @expect_failure("E21: protection levels raise the sigmas near a rejected sensor up to 130 times")

@@ -12,11 +12,17 @@ from gridtwin.arrays import BoolArray
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.estimation.parameters import EARLIER_FRAME_AGE_US
-from gridtwin.estimation.publication.cells import CellIndex, create_cell_index
+from gridtwin.estimation.publication.cells import CELLS_PER_ELEMENT, CellIndex, create_cell_index
 from gridtwin.estimation.publication.confirmation import cover_own_readings
 from gridtwin.estimation.publication.label_rules import enforce_label_rules
 from gridtwin.history.excerpts import Excerpt
-from gridtwin.history.hindsight import UNKNOWN_CELL, Surroundings, widen_unconfirmed_values, withhold_rows
+from gridtwin.history.hindsight import (
+    UNKNOWN_CELL,
+    Surroundings,
+    cover_distant_effects,
+    widen_unconfirmed_values,
+    withhold_rows,
+)
 from gridtwin.history.innovations import Innovations, dilate_maxima
 from gridtwin.history.lag_variance import add_lag_variances
 from gridtwin.history.messages import EncodedAreas
@@ -110,7 +116,7 @@ class PastEstimate:
         cache: EstimatorCache | None = None,
     ) -> None:
         """`frames` are those of all areas, and `versions` those of the same model at VERSION_OFFSETS_US."""
-        self._system, self._time_us = system, time_us
+        self._system, self.time_us = system, time_us
         self._cache = cache or EstimatorCache()
         self._versions = {
             item.as_of_us: item
@@ -133,7 +139,7 @@ class PastEstimate:
 
     def _create_surroundings(self, states: Sequence[State]) -> Surroundings:
         """`states` has one item for each of `_versions`."""
-        offsets_us = [time_us - self._time_us for time_us in self._versions]
+        offsets_us = [time_us - self.time_us for time_us in self._versions]
         return Surroundings(
             [state for offset_us, state in zip(offsets_us, states, strict=True) if offset_us < 0],
             [state for offset_us, state in zip(offsets_us, states, strict=True) if offset_us > 0],
@@ -145,7 +151,7 @@ class PastEstimate:
 
         They tell a late reading from one that the base had, and has discounted for a reason that one frame lacks.
         """
-        self._innovations.add_base_frames(base_frames, self._time_us - self._base.as_of_us)
+        self._innovations.add_base_frames(base_frames, self.time_us - self._base.as_of_us)
         self._is_unseen = self._is_unseen | self._innovations.is_overdue
         self._is_required |= self._innovations.find_late_buses(self._surroundings.later)
 
@@ -172,9 +178,9 @@ class PastEstimate:
         if not earlier_frames:
             count = -(-self._max_age_us // EARLIER_FRAME_AGE_US) if self._max_age_us > MAX_READING_AGE_US else 1
             numbers = range(count + self._are_versions_revised, 0, -1)
-            times_us = [self._time_us - number * EARLIER_FRAME_AGE_US for number in numbers]
+            times_us = [self.time_us - number * EARLIER_FRAME_AGE_US for number in numbers]
             return sorted({*times_us, *self._versions}) if self._are_versions_revised else times_us
-        frames, times_us = {**earlier_frames, self._time_us: self._frames}, []
+        frames, times_us = {**earlier_frames, self.time_us: self._frames}, []
         for start_us, end_us in itertools.pairwise(sorted(frames)):
             if end_us - start_us > SETTING_RESOLUTION_US and self._has_setting_change(frames[start_us], frames[end_us]):
                 times_us.append((start_us + end_us) // 2)
@@ -233,7 +239,7 @@ class PastEstimate:
         """
         state, is_revised, is_examined = self._revise_base(earlier_frames, latest)
         is_obsolete = self._dilate_buses(self._is_changed & ~is_revised)
-        is_obsolete |= self._time_us - self._base.as_of_us > MAX_RECENT_BASE_AGE_US
+        is_obsolete |= self.time_us - self._base.as_of_us > MAX_RECENT_BASE_AGE_US
         is_obsolete &= ~is_revised
         is_unconfirmed = self._innovations.find_unconfirmed_buses(state) | is_obsolete
         is_exempt, is_consistent = is_revised & self._is_near_unseen, is_revised & ~self._dilate_buses(is_unconfirmed)
@@ -241,9 +247,12 @@ class PastEstimate:
         if self._are_versions_revised and earlier_frames:
             states = [self._revise_version(item, earlier_frames, latest) for item in self._versions.values()]
             surroundings, is_exempt[:] = self._create_surroundings(states), False
-        widen_unconfirmed_values(self._system, state, surroundings, is_exempt, is_obsolete, is_consistent)
-        self._withhold_contradicted_values(state, is_examined, is_revised)
         cells, quantities = self._cache.get_cell_index(self._system), self._innovations.quantities
+        readings = np.append(quantities["value"], np.nan)[cells.cell_rows].reshape(-1, CELLS_PER_ELEMENT)
+        widen_unconfirmed_values(self._system, state, surroundings, is_exempt, is_obsolete, is_consistent, readings)
+        if surroundings.later and self._is_changed.any() and not self._excerpt.is_whole:
+            cover_distant_effects(self._system, state, surroundings.later[0], is_revised)
+        self._withhold_contradicted_values(state, is_examined, is_revised)
         enforce_label_rules(cells, state, quantities, self._innovations.reports)
         cover_own_readings(cells, quantities, state.buses, state.branches)
         return state
@@ -269,12 +278,12 @@ class PastEstimate:
 
     def _revise_base(self, earlier_frames: EarlierFrames, latest: Version | None) -> tuple[State, BoolArray, BoolArray]:
         """Return the whole state, the buses that have a new estimate in it, and all those that were estimated."""
-        excerpt, state = self._excerpt, self._innovations.advance_base(self._time_us - self._base.as_of_us)
+        excerpt, state = self._excerpt, self._innovations.advance_base(self.time_us - self._base.as_of_us)
         is_revised, is_examined = np.zeros((2, len(state.buses)), np.bool_)
         if not excerpt.areas:
             return state, is_revised, is_examined
         base = excerpt.select_state(state)
-        start = Version(self._time_us, base, self._checkpoints)
+        start = Version(self.time_us, base, self._checkpoints)
         estimate, has_failed = self._estimate_excerpt(start, self._frames, earlier_frames, latest)
         state.buses[excerpt.buses], state.branches[excerpt.branches] = estimate.buses, estimate.branches
         is_newer = self._innovations.find_revised_buses(state)[excerpt.buses]

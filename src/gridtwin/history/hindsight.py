@@ -12,6 +12,7 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray, RecordArray
 from gridtwin.estimation.parameters import MARGIN
+from gridtwin.estimation.publication.confirmation import MIN_POWER_ERROR_MW, MIN_VOLTAGE_ERROR_PU
 from gridtwin.model.grid import get_end_buses
 from gridtwin.model.sensors import Position
 from gridtwin.model.state import BUS_COLUMNS, Label, Reason, State, ValueFlag
@@ -47,6 +48,7 @@ def widen_unconfirmed_values(
     is_exempt: BoolArray,
     is_obsolete: BoolArray,
     is_consistent: BoolArray,
+    readings: FloatArray,
 ) -> None:
     """Change `past` in place.
 
@@ -54,6 +56,7 @@ def widen_unconfirmed_values(
         is_exempt: The buses whose values rest on readings that the versions lacked. They are not tested.
         is_obsolete: The buses whose values precede a change. They must cover the versions on both sides.
         is_consistent: The buses around which `past` fits every reading. Values that several check are not tested.
+        readings: The own reading, or NaN, of the first four columns of each bus and then of each branch.
     """
     if not versions.earlier and not versions.later:
         return
@@ -64,23 +67,46 @@ def widen_unconfirmed_values(
     _withhold_positions(system, past, versions, is_branch_exempt)
     _withhold_energization(end_buses, past, versions, is_exempt)
     is_bus_cell = ~is_exempt[:, None] & (np.arange(len(BUS_COLUMNS)) != ANGLE_COLUMN)
-    is_bus_cell &= ~(_find_checked_cells(past, versions, "buses") & is_consistent[:, None])
-    is_checked = _find_checked_cells(past, versions, "branches")
-    is_checked[:, 4:] = is_checked[:, :4].all(axis=1, keepdims=True)  # The loading follows from the flows.
+    is_bus_cell &= ~(_find_checked_cells(past, versions, "buses", readings[: len(past.buses)]) & is_consistent[:, None])
+    is_checked = _find_checked_cells(past, versions, "branches", readings[len(past.buses) :])
+    is_checked = np.column_stack([is_checked, is_checked.all(axis=1)])  # The loading follows from the flows.
     is_branch_cell = ~is_branch_exempt[:, None] & ~(is_checked & is_consistent[end_buses].all(axis=1, keepdims=True))
     _widen_sigmas(past, versions, "buses", is_bus_cell, is_obsolete)
     _widen_sigmas(past, versions, "branches", is_branch_cell, is_branch_obsolete)
 
 
-def _find_checked_cells(past: State, versions: Surroundings, name: str) -> BoolArray:
-    """Return the values that several readings check, except those partway through a step, which may mix both sides."""
-    cells = getattr(past, name)
+def cover_distant_effects(system: System, past: State, later: State, is_revised: BoolArray) -> None:
+    """After a change, make the sigmas outside the buses with `is_revised` cover the next version, `later`.
+
+    A change also moves distant values, by less than one reading shows but by more than their sigmas. A larger
+    difference is that of a subsequent event.
+    """
+    is_branch_revised = np.asarray(is_revised[get_end_buses(system.grid)].all(axis=1))
+    for table, other, is_kept, limits in (
+        (past.buses, later.buses, ~is_revised, [MIN_VOLTAGE_ERROR_PU, 0, MIN_POWER_ERROR_MW, MIN_POWER_ERROR_MW]),
+        (past.branches, later.branches, ~is_branch_revised, MIN_POWER_ERROR_MW),
+    ):
+        distances, sigmas = np.abs(table["value"] - other["value"]), table["sigma"]
+        is_widened = is_kept[:, None] & (sigmas > 0) & (distances < limits)
+        np.maximum(sigmas, distances / np.sqrt(MARGIN), out=sigmas, where=is_widened)
+
+
+def _find_checked_cells(past: State, versions: Surroundings, name: str, readings: FloatArray) -> BoolArray:
+    """Return the values that several readings check, and whose own reading is no nearer to an adjacent version.
+
+    A value partway through a step is not among them, because its reading may fuse sensors from both sides.
+    """
+    cells = getattr(past, name)[:, :4]
     is_checked = (cells["label"] == Label.OBSERVED) & (cells["flags"] & ValueFlag.CRITICAL.value == 0)
-    if versions.earlier and versions.later:
-        before, after = (
-            getattr(side[0], name)["value"] - cells["value"] for side in (versions.earlier, versions.later)
-        )
-        is_checked &= ~((before * after < 0) & (np.minimum(before**2, after**2) > MARGIN * cells["sigma"] ** 2))
+    changes = [
+        getattr(item, name)["value"][:, :4] - cells["value"] for item in (*versions.earlier[:1], *versions.later[:1])
+    ]
+    residuals = readings - cells["value"]
+    for change in changes:
+        is_checked &= ~(np.abs(residuals - change) < np.abs(residuals))
+    if len(changes) == 2:
+        is_far = np.minimum(changes[0] ** 2, changes[1] ** 2) > MARGIN * cells["sigma"] ** 2
+        is_checked &= ~(is_far & (changes[0] * changes[1] < 0))
     return np.asarray(is_checked)
 
 
@@ -123,8 +149,16 @@ def _withhold_positions(system: System, past: State, versions: Surroundings, is_
         )
     is_withheld[rows[is_confirmed & is_new[rows]]] = False
     withhold_rows(breakers, is_withheld)
-    branches = np.setdiff1d(branch_index[is_withheld], branch_index[breakers["position"] == Position.OPEN])
-    past.branches[branches[(past.branches["reason"][branches] == Reason.BREAKER_OPEN).any(axis=1)]] = UNKNOWN_CELL
+
+    def has_opening(state: State, branches: RecordArray) -> BoolArray:
+        return np.asarray((state.branches["reason"][branches] == Reason.BREAKER_OPEN).any(axis=1))
+
+    # Flows can show an opening without its end. Like a position, that needs a version for it.
+    branches = np.unique(branch_index[(breakers["label"] == Label.UNKNOWN) & ~is_exempt[branch_index]])
+    is_shown = np.any([has_opening(item, branches) for item in (*versions.earlier, *versions.later)], axis=0)
+    branches = np.union1d(branches[~is_shown], branch_index[is_withheld])
+    branches = np.setdiff1d(branches, branch_index[breakers["position"] == Position.OPEN])
+    past.branches[branches[has_opening(past, branches)]] = UNKNOWN_CELL
 
 
 def _withhold_energization(end_buses: RecordArray, past: State, versions: Surroundings, is_exempt: BoolArray) -> None:

@@ -2,7 +2,7 @@
 
 It changes no value. Whichever explanation the estimator has chosen, each sigma then covers these alternatives:
 
-1. The quantity's own reading is right, unless its sensor is rejected.
+1. The quantity's own reading is right, unless its sensor is rejected. So is that of a flow from which it follows.
 2. An injection whose reading is over 5 s old has stepped since.
 3. A change of the value is wrong, until readings from after its publication confirm it.
 4. A doubt that has widened the sigma still holds, until the readings of that time are replaced.
@@ -42,9 +42,16 @@ NOISE_GROWTH_PER_S = 0.05
 """Fitted: the relative rate at which that smallest sigma rises."""
 HELD_SIGMA_SHARE = 0.25
 """Fitted: of the largest sigma that was published with the present readings."""
+OLD_HELD_SIGMA_SHARE = 0.8
+"""Derived: the same for readings that are over 5 s old, and so confirm no value of the last 5 s. The estimator covers a
+doubt with 4 sigmas, and this share covers it with COVERING_SIGMAS."""
+MIN_VOLTAGE_ERROR_PU, MIN_POWER_ERROR_MW = 0.01, 5.0
+"""Derived: a smaller error is no false value."""
 OLD_READING_SHARE = 0.05
 """Fitted: six of these cover a step of 30%, and a sigma of this share of the value still counts as covered."""
 _SENSOR_REJECTED = int(Reason.SENSOR_REJECTED)
+_FAR_END = 2
+"""The bit in which the cells of the same flow at the two ends of a branch differ."""
 
 _HISTORY_DTYPE = np.dtype(
     [
@@ -54,6 +61,7 @@ _HISTORY_DTYPE = np.dtype(
         ("latest_value", "f4"),  # At the latest change or confirmation.
         ("noise_sigma", "f4"),  # The smallest recent sigma; infinite before the first.
         ("held_sigma", "f4"),  # The largest sigma since `held_at_us`.
+        ("held_share", "f4"),
     ]
 )
 DOUBT_DTYPE = np.dtype(
@@ -64,7 +72,8 @@ DOUBT_DTYPE = np.dtype(
         *((name, "<u2") for name in ("change_age_ms", "held_age_ms")),
     ]
 )
-"""A checkpoint's record of a cell whose history widens its sigma. The version's state has the history of the others."""
+"""A checkpoint's record of a cell whose history keeps it from being a false value. For the others, the version's state
+stands in. Every cell with a widened sigma would take 1.2 MB for each version of a storm."""
 _MAX_STORED_AGE_MS = np.iinfo(np.uint16).max
 
 
@@ -86,6 +95,19 @@ def _raise_sigma(index: CellIndex, buses: RecordArray, branches: RecordArray, ce
             branches[branch, LOADING_COLUMN].sigma = min_sigma * index.loading_scales[branch]
 
 
+@compile_inline
+def _widen_dependent_cells(
+    index: CellIndex, quantities: RecordArray, buses: RecordArray, branches: RecordArray, cell: int, sigma: float
+) -> None:
+    """Add the `sigma` of a flow to those of its far end and its buses' injections that have no reading."""
+    end_buses = index.end_buses[cell // CELLS_PER_ELEMENT - len(buses)]
+    first_cell, second_cell = (CELLS_PER_ELEMENT * end_buses[0], CELLS_PER_ELEMENT * end_buses[1])
+    for other in (cell ^ _FAR_END, first_cell + 2 + cell % 2, second_cell + 2 + cell % 2):
+        target = get_cell(buses, branches, other)
+        if _get_own_row(index, quantities, target, other) == NO_ROW:
+            _raise_sigma(index, buses, branches, other, math.sqrt(target["sigma"] ** 2 + sigma**2))
+
+
 @compile_entry
 def cover_own_readings(index: CellIndex, quantities: RecordArray, buses: RecordArray, branches: RecordArray) -> None:
     """Apply the rules 1 and 2 to a state's `buses` and `branches`. `quantities` are the frame's."""
@@ -98,6 +120,8 @@ def cover_own_readings(index: CellIndex, quantities: RecordArray, buses: RecordA
         noise_sigmas = VOLTAGE_READING_SIGMAS if is_on_bus and column == VOLTAGE_COLUMN else POWER_READING_SIGMAS
         if distance**2 > noise_sigmas**2 * quantities[row].variance:
             _raise_sigma(index, buses, branches, cell, distance / COVERING_SIGMAS)
+            if not is_on_bus:
+                _widen_dependent_cells(index, quantities, buses, branches, cell, distance / COVERING_SIGMAS)
         if is_on_bus and column > ANGLE_COLUMN and quantities[row].oldest_age_us > MAX_READING_AGE_US:
             _raise_sigma(index, buses, branches, cell, OLD_READING_SHARE * abs(float(target["value"])))
 
@@ -105,6 +129,7 @@ def cover_own_readings(index: CellIndex, quantities: RecordArray, buses: RecordA
 @compile_inline
 def _update_history(past: RecordArray, value: float, sigma: float, read_at_us: int, as_of_us: int) -> None:
     """`read_at_us` is the time of the oldest reading on which the known `value` rests."""
+    past["held_share"] = OLD_HELD_SIGMA_SHARE if as_of_us - read_at_us > MAX_READING_AGE_US else HELD_SIGMA_SHARE
     if 0 < sigma < past["noise_sigma"]:
         past["noise_sigma"] = sigma
     if abs(value - past["latest_value"]) > CHANGE_SIGMAS * past["noise_sigma"]:
@@ -119,7 +144,14 @@ def _update_history(past: RecordArray, value: float, sigma: float, read_at_us: i
 
 @compile_inline
 def _compute_min_sigma(past: RecordArray, value: float) -> float:
-    return float(max(abs(value - past["confirmed_value"]) / COVERING_SIGMAS, HELD_SIGMA_SHARE * past["held_sigma"]))
+    return float(max(abs(value - past["confirmed_value"]) / COVERING_SIGMAS, past["held_share"] * past["held_sigma"]))
+
+
+@compile_inline
+def _needs_record(past: RecordArray, cell: int, bus_cell_count: int) -> bool:
+    is_voltage = cell < bus_cell_count and cell % CELLS_PER_ELEMENT == VOLTAGE_COLUMN
+    harmless_sigma = (MIN_VOLTAGE_ERROR_PU if is_voltage else MIN_POWER_ERROR_MW) / COVERING_SIGMAS
+    return _compute_min_sigma(past, float(past["latest_value"])) > max(float(past["noise_sigma"]), harmless_sigma)
 
 
 @compile_entry
@@ -131,11 +163,13 @@ def _cover_history(
     ages_us: IndexArray,
     as_of_us: int,
     noise_growth: float,
-) -> None:
-    buses, branches = state
+) -> bool:
+    """Return whether a checkpoint may need a record of any cell."""
+    (buses, branches), has_doubt = state, False
     for cell in range(len(history)):
         target, past, element = get_cell(buses, branches, cell), history[cell], cell // CELLS_PER_ELEMENT
         past.noise_sigma *= noise_growth
+        has_doubt |= math.isnan(target["value"]) and _needs_record(past, cell, buses.size)
         if math.isnan(target["value"]) or (cell < buses.size and cell % CELLS_PER_ELEMENT == ANGLE_COLUMN):
             continue
         row = _get_own_row(index, quantities, target, cell)
@@ -148,7 +182,12 @@ def _cover_history(
             age_us = max(ages_us[first], ages_us[second])
         value = float(target["value"])
         _update_history(past, value, float(target["sigma"]), as_of_us - age_us, as_of_us)
-        _raise_sigma(index, buses, branches, cell, _compute_min_sigma(past, value))
+        min_sigma = _compute_min_sigma(past, value)
+        _raise_sigma(index, buses, branches, cell, min_sigma)
+        if cell >= buses.size and row != NO_ROW and index.cell_rows[cell ^ _FAR_END] == NO_ROW:
+            _raise_sigma(index, buses, branches, cell ^ _FAR_END, min_sigma)
+        has_doubt |= _needs_record(past, cell, buses.size)
+    return has_doubt
 
 
 @compile_entry
@@ -156,7 +195,7 @@ def _list_doubts(history: RecordArray, keys: Int64Array, bus_count: int, as_of_u
     count = 0
     for cell in range(len(history)):
         past, element = history[cell], cell // CELLS_PER_ELEMENT
-        if _compute_min_sigma(past, past.latest_value) > past.noise_sigma:
+        if _needs_record(past, cell, CELLS_PER_ELEMENT * bus_count):
             doubt, count = doubts[count], count + 1
             doubt.key, doubt.column = (
                 keys[element],
@@ -177,7 +216,9 @@ class ConfirmationHistory:
         self._keys = np.concatenate([bus_keys, branch_keys]).astype(np.int64)
         self._history = np.zeros(len(index.cell_rows), _HISTORY_DTYPE)
         self._history["confirmed_value"] = self._history["latest_value"] = np.nan
+        self._history["held_share"] = OLD_HELD_SIGMA_SHARE
         self._history["noise_sigma"], self._as_of_us = np.inf, 0
+        self._has_doubt = True
 
     def widen_sigmas(self, state: State, quantities: RecordArray, oldest_ages_us: IndexArray, as_of_us: int) -> None:
         """Add a live version's `state` to the history, and change it in place.
@@ -189,9 +230,13 @@ class ConfirmationHistory:
             np.minimum(self._history[name], as_of_us, out=self._history[name])
         growth = 1 + NOISE_GROWTH_PER_S * 1e-6 * min(max(elapsed_us, 0), MAX_READING_AGE_US)
         tables = state.buses, state.branches
-        _cover_history(self._index, quantities, tables, self._history, oldest_ages_us, as_of_us, growth)
+        self._has_doubt = _cover_history(
+            self._index, quantities, tables, self._history, oldest_ages_us, as_of_us, growth
+        )
 
     def encode_doubts(self) -> bytes:
+        if not self._has_doubt:
+            return b""
         doubts = np.empty(len(self._history), DOUBT_DTYPE)
         return doubts[: _list_doubts(self._history, self._keys, self._bus_count, self._as_of_us, doubts)].tobytes()
 

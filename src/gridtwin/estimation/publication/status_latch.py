@@ -15,7 +15,7 @@ import numpy as np
 
 from gridtwin.arrays import IndexArray, Int64Array, RecordArray
 from gridtwin.estimation.checkpoints import STATUS_DOUBT_DTYPE
-from gridtwin.estimation.compilation import compile_entry, compile_helper
+from gridtwin.estimation.compilation import compile_entry, compile_inline
 from gridtwin.estimation.measurements.readings import is_significant, is_usable
 from gridtwin.estimation.network.layout import LIVE, OPEN, Tables
 from gridtwin.estimation.parameters import EVENT_SPREAD_US
@@ -29,7 +29,7 @@ _UNKNOWN, _OBSERVED, _CONTRADICTED = int(Label.UNKNOWN), int(Label.OBSERVED), in
 _CONFLICT, _FRESH = int(ValueFlag.CONFLICT), int(Evidence.FRESH)
 
 
-@compile_helper
+@compile_inline
 def _is_doubted(tables: Tables, index: int, breaker: RecordArray) -> bool:
     """Return whether the report of end `index` is contradicted, and not merely in a region that awaits its search."""
     is_pending = False
@@ -38,7 +38,7 @@ def _is_doubted(tables: Tables, index: int, breaker: RecordArray) -> bool:
     return bool(breaker["flags"] & _CONFLICT != 0 or (breaker["reason"] == _CONTRADICTED and not is_pending))
 
 
-@compile_helper
+@compile_inline
 def _has_later_voltages(tables: Tables, index: int, max_age_us: int) -> bool:
     """Return whether the area's buses at the branch of end `index` have voltage readings of at most `max_age_us`."""
     for bus in (tables.ends[index].bus, tables.ends[index].far_bus):
@@ -48,7 +48,7 @@ def _has_later_voltages(tables: Tables, index: int, max_age_us: int) -> bool:
     return True
 
 
-@compile_helper
+@compile_inline
 def _has_later_zero_flow(tables: Tables, index: int, max_age_us: int) -> bool:
     for end_index in (index, index ^ 1):
         first_row = 2 * (tables.flow_start + end_index)

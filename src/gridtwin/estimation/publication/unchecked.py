@@ -6,7 +6,7 @@ A fault of their one source leaves readings that a correct grid could have produ
 import math
 
 from gridtwin.arrays import IndexArray, RecordArray
-from gridtwin.estimation.compilation import compile_entry, compile_helper, widen_integer
+from gridtwin.estimation.compilation import compile_entry, compile_inline, widen_integer
 from gridtwin.estimation.measurements.readings import DEAD_VOLTAGE_PU, is_rejected, is_significant
 from gridtwin.estimation.network.breakers import Flow, check_flows, get_measured_flow, is_refuted
 from gridtwin.estimation.network.layout import (
@@ -26,7 +26,7 @@ _UNKNOWN, _FROM_FLOWS, _CRITICAL = int(Label.UNKNOWN), int(Reason.INFERRED_FROM_
 _NO_GATEWAY, _OTHER_AREA = -1, -2
 
 
-@compile_helper
+@compile_inline
 def _get_flow(tables: Tables, tie_table: RecordArray, index: int) -> Flow:
     """Like `get_measured_flow`, also for the end that another area measures."""
     if tables.ends[index].is_own:
@@ -37,7 +37,7 @@ def _get_flow(tables: Tables, tie_table: RecordArray, index: int) -> Flow:
     return float(record.p), float(record.q), p_variance, q_variance, widen_integer(record.reading)
 
 
-@compile_helper
+@compile_inline
 def _is_position_checked(tables: Tables, tie_table: RecordArray, index: int, position: int) -> bool:
     """Return whether the readings of its branch would differ if only the breaker at end `index` had operated."""
     branch = tables.branches[index // 2]
@@ -55,14 +55,14 @@ def _is_position_checked(tables: Tables, tie_table: RecordArray, index: int, pos
     return rivals == 0
 
 
-@compile_helper
+@compile_inline
 def _reads_energization(tables: Tables, bus: int, energization: int) -> bool:
     voltage = tables.rows[2 * bus + 1]
     is_dead = voltage.measured < DEAD_VOLTAGE_PU
     return bool(voltage.reading_weight > 0 and not is_rejected(voltage) and is_dead == (energization == DEAD))
 
 
-@compile_helper
+@compile_inline
 def _is_energization_checked(tables: Tables, tie_table: RecordArray, index: int, energization: int) -> bool:
     """Return whether power flows at bus `index`, or a voltage reading at or next to it agrees with a second gateway."""
     bus, gateway, has_two_gateways = tables.buses[index], _NO_GATEWAY, False
