@@ -180,6 +180,20 @@ def test_a_bus_behind_failed_inputs_is_reported_dead_and_treated_as_live(page, f
     expect(get_section(page, "State")).to_contain_text(re.compile("MAY BE ENERGIZED.*Treat it as live"))
 
 
+def test_a_position_and_an_energization_that_nothing_checks_say_so(page, field, system):
+    warning, (branch, bus) = (
+        re.compile(r"No other reading checks this. Its evidence is [0-5]\.\d s"),
+        find_radial_branch(system),
+    )
+    select_element(page, get_breaker_id(system, branch, 1))
+    position = get_section(page, "Position")
+    expect(position).to_contain_text(re.compile("CLOSEDobservedBecause"))
+    field.open_branches([branch])
+    expect(position).to_contain_text(re.compile(f"OPENobserved† {warning.pattern}"))
+    select_element(page, f"bus {system.grid.buses.id[bus]}")
+    expect(get_section(page, "State")).to_contain_text(warning)
+
+
 def log_override(scope, button):
     scope.get_by_label("Reason").fill("checked")
     click_button(scope, button)

@@ -99,6 +99,10 @@ function restoreTable(
   return offset + 3 * count;
 }
 
+function restoreAge(stepCount: number): number {
+  return stepCount * AGE_STEP_S >= NO_AGE_S ? Infinity : stepCount * AGE_STEP_S;
+}
+
 /** Writes an area's image to the rows of `state` that begin at `first`, and appends to `lists`. */
 export function restoreArea(image: Image, state: GridState, first: RowCounts, lists: AreaLists): void {
   const { counts, integers } = image;
@@ -108,15 +112,15 @@ export function restoreArea(image: Image, state: GridState, first: RowCounts, li
   offset = restoreTable(state.branches, first.branch, counts.branch, branchScales, integers, offset);
   const takeColumn = (length: number) => integers.subarray(offset, (offset += length));
   const { energized, breakers } = state;
-  for (const column of [energized.value, energized.label, energized.reason]) {
-    column.set(takeColumn(counts.bus), first.bus);
-  }
+  for (const column of [energized.value, energized.label]) column.set(takeColumn(counts.bus), first.bus);
+  takeColumn(counts.bus).forEach((packed, row) => {
+    energized.reason[first.bus + row] = packed & 255;
+    energized.flags[first.bus + row] = (packed >> 8) & 255;
+    energized.evidenceAgeS[first.bus + row] = restoreAge(Math.floor(packed / 65536));
+  });
   breakers.lastReportTimeMs.set(takeColumn(counts.breaker), first.breaker);
   const ages = takeColumn(counts.breaker);
-  for (let row = 0; row < ages.length; row++) {
-    const ageS = ages[row] * AGE_STEP_S;
-    breakers.evidenceAgeS[first.breaker + row] = ageS >= NO_AGE_S ? Infinity : ageS;
-  }
+  for (let row = 0; row < ages.length; row++) breakers.evidenceAgeS[first.breaker + row] = restoreAge(ages[row]);
   for (const name of ["position", "label", "reason", "flags", "evidence", "lastReportPosition"] as const) {
     breakers[name].set(takeColumn(counts.breaker), first.breaker);
   }

@@ -60,7 +60,8 @@ export class GridState {
   readonly buffer: ArrayBuffer;
   readonly buses: AnalogTable;
   readonly branches: AnalogTable;
-  readonly energized: Record<"value" | "label" | "reason", Uint8Array>;
+  /** Only a critical energization has an `evidenceAgeS`. */
+  readonly energized: { evidenceAgeS: Float32Array } & Record<"value" | "label" | "reason" | "flags", Uint8Array>;
   readonly breakers: { lastReportTimeMs: Float64Array; evidenceAgeS: Float32Array } & Record<
     "position" | "label" | "reason" | "flags" | "evidence" | "lastReportPosition",
     Uint8Array
@@ -68,8 +69,8 @@ export class GridState {
 
   constructor(counts: RowCounts, buffer?: ArrayBuffer) {
     const analogCount = BUS_COLUMN_COUNT * counts.bus + BRANCH_COLUMN_COUNT * counts.branch;
-    const paddingBytes = 21 * 8;
-    this.buffer = buffer ?? new ArrayBuffer(11 * analogCount + 3 * counts.bus + 18 * counts.breaker + paddingBytes);
+    const paddingBytes = 23 * 8;
+    this.buffer = buffer ?? new ArrayBuffer(11 * analogCount + 8 * counts.bus + 18 * counts.breaker + paddingBytes);
     let offset = 0;
     const allocate = <T>(type: ArrayType<T>, length: number): T => {
       const array = new type(this.buffer, offset, length);
@@ -90,6 +91,8 @@ export class GridState {
       value: allocate(Uint8Array, counts.bus),
       label: allocate(Uint8Array, counts.bus),
       reason: allocate(Uint8Array, counts.bus),
+      flags: allocate(Uint8Array, counts.bus),
+      evidenceAgeS: allocate(Float32Array, counts.bus),
     };
     this.breakers = {
       lastReportTimeMs: allocate(Float64Array, counts.breaker),

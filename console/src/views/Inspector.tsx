@@ -72,6 +72,14 @@ function ValueTable({ rows }: { rows: [name: string, analog: Analog, unit: Unit]
   );
 }
 
+/** For a position or an energization that one fault could make wrong without any sign. */
+function CriticalWarning({ label, flags, evidenceAgeS }: Pick<Breaker, "label" | "flags" | "evidenceAgeS">) {
+  if (!(flags & Flag.critical) || (label !== Label.observed && label !== Label.inferred)) return null;
+  const hasAge = Number.isFinite(evidenceAgeS) && !(flags & Flag.override);
+  const age = hasAge ? ` Its evidence is ${formatDuration(evidenceAgeS)} old.` : "";
+  return <p class="callout warning">{`† No other reading checks this.${age} Confirm it in the field.`}</p>;
+}
+
 function BusDetails({ index, ...view }: DetailProps) {
   const { model } = view.store;
   const { state } = view.picture;
@@ -91,6 +99,11 @@ function BusDetails({ index, ...view }: DetailProps) {
           </strong>
           <LabelBadge label={energizedLabel} reason={state.energized.reason[index]} />
         </p>
+        <CriticalWarning
+          label={energizedLabel}
+          flags={state.energized.flags[index]}
+          evidenceAgeS={state.energized.evidenceAgeS[index] + view.store.ageS}
+        />
         {state.isReportedDead(index) && (
           <p class="callout warning">Reported dead by one gateway, without confirmation. Treat it as live.</p>
         )}
@@ -217,6 +230,7 @@ function BreakerDetails({ index, ...view }: DetailProps) {
           <LabelBadge label={breaker.label} />
           {isOverride && <span class="tag manual">Crew report</span>}
         </p>
+        <CriticalWarning {...breaker} />
         <dl hidden={isSimulated}>
           <dt>Because</dt>
           <dd>
