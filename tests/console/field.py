@@ -20,6 +20,7 @@ from gridtwin.simulator.synthetic import create_synthetic_grid
 from tests.polling import TIMEOUT_S
 
 REPORT_INTERVAL_S = 0.4
+ZERO_OFFSET = 1e-5
 MARKUP_NAME = "<img src=x onerror=\"document.title='injected'\">"
 TRIGGER_NAME = "Trigger line"
 WEAK_NAME = "Weak line"
@@ -99,8 +100,9 @@ def compute_sensor_values(system, is_closed):
         SensorKind.CURRENT_KA: np.abs(power_mva) / (np.sqrt(3) * np.maximum(voltage_kv[end_bus], 1e-9)),
         SensorKind.BREAKER: np.where(np.stack([is_closed, is_closed]), "closed", "open"),
     }
+    # One gateway's exact zeros would prove no outage, so these meters have an offset.
     return [
-        tables[kind][element if kind < FIRST_BRANCH_KIND else (side, element)].item()
+        tables[kind][element if kind < FIRST_BRANCH_KIND else (side, element)].item() or ZERO_OFFSET
         for kind, element, side in zip(sensors.kind, sensors.element_index, sensors.side, strict=True)
     ]
 
