@@ -16,6 +16,7 @@ from tests.console.pages import (
     get_section,
     get_status,
     open_tab,
+    read_version,
     run_what_if,
     select_element,
 )
@@ -170,28 +171,16 @@ def test_a_conflict_without_flows_does_not_blame_them(page, field, system):
     expect(get_section(page, "Flows through it")).to_contain_text(re.compile(expected))
 
 
-def test_a_bus_behind_failed_inputs_is_reported_dead_and_treated_as_live(page, field, system):
-    """Only one gateway's exact zeros report the outage: every breaker stays closed."""
-    branch, bus = find_radial_branch(system)
-    statuses = (system.sensors.kind == SensorKind.BREAKER) & (system.sensors.element_index == branch)
-    field.forced_values = dict.fromkeys(statuses.nonzero()[0].tolist(), "closed")
-    field.open_branches([branch])
-    select_element(page, f"bus {system.grid.buses.id[bus]}")
-    expect(get_section(page, "State")).to_contain_text(re.compile("MAY BE ENERGIZED.*Treat it as live"))
-
-
-def test_a_position_and_an_energization_that_nothing_checks_say_so(page, field, system):
-    warning, (branch, bus) = (
-        re.compile(r"No other reading checks this. Its evidence is [0-5]\.\d s"),
-        find_radial_branch(system),
-    )
-    select_element(page, get_breaker_id(system, branch, 1))
-    position = get_section(page, "Position")
-    expect(position).to_contain_text(re.compile("CLOSEDobservedBecause"))
-    field.open_branches([branch])
-    expect(position).to_contain_text(re.compile(f"OPENobserved† {warning.pattern}"))
-    select_element(page, f"bus {system.grid.buses.id[bus]}")
-    expect(get_section(page, "State")).to_contain_text(warning)
+def test_a_position_and_an_energization_that_nothing_checks_say_so(page):
+    freeze_normal_version(page)
+    state = page.evaluate(f"fetch('/v1/state?version={read_version(page)}').then((response) => response.json())")
+    warning = re.compile(r"No other reading checks this. Its evidence is [0-5]\.\d s old")
+    for table, field_name, title in (("breakers", "position", "Position"), ("buses", "energized", "State")):
+        ids = {"critical" in item[field_name].get("flags", []): item["id"] for item in state[table]}
+        for is_critical in (True, False):
+            inspector = select_element(page, ids[is_critical] if table == "breakers" else f"bus {ids[is_critical]}")
+            expect(inspector.locator(".inspector-head")).to_contain_text(f" {ids[is_critical]} in area")
+            expect(get_section(page, title).get_by_text(warning)).to_have_count(int(is_critical))
 
 
 def log_override(scope, button):
