@@ -50,3 +50,24 @@ same reads one at a time, was not measured. On an idle machine the chosen option
 
 Normalizing 200,000 names on the first keystroke blocked the page for 1.6 s on a busy machine. Each kind's names are now one string, built in the
 background after the model loads.
+
+## Second trial, of 0.4.0
+
+Model-run use in a browser found that several of the fixes above had moved a fault instead of removing it. Each new test fails with the console of 0.4.0.
+
+| | Fault | Cause | Change |
+|---|---|---|---|
+| U201 | Under a resting pointer, new events went last, and after 150 s the list was blank | The order was held for as long as the pointer was on the list | It is held for 1.5 s after a movement, under a notice that counts the new rows. The guard against a click on a button that has moved stays. Never holding was rejected: it returns U2 |
+| U203 | A group looked high and active because of an ended member | The mark took its state from one alarm and its priority from another | One order (active, priority, unacknowledged) gives both mark and position. An active alarm also shows its present value; a context passes the picture into the memoized list |
+| U204 | "As known now" showed the grid from before a gap in the versions | It asked for the shown version's as-of time | It asks for the requested time, which links now carry. A banner says if a version is over 5 s older than that time |
+| U205 | "0 revised", while values turned from unknown to known | The [control](#revisions) hid every difference that late readings had not caused | The control is gone, with its past state. The list answers "what differs", also for Q and injections, and no longer names a cause |
+| U207 | A linked what-if lost its action when it was extended | The draft was separate from the displayed job | An empty draft adopts the job's actions and mode; another draft names what it lacks. Actions that a model lacks are announced |
+| U208 | "The flows CONTRADICT" above flows that agree; "bad quality" for a suppression | One flag and one code each stand for several causes | The text follows the displayed flows, and the sensor's rejection gives the reason. A version does not say which reading contradicts a report, so the text cannot name it |
+| U209 | A past version had no banner | Silence was read only in live mode, and a stored version's `stale_areas` describe its present age | Past views use the version's silent areas, and a new header field with those that had no frame. A shard that was unreachable from an API node is not recorded |
+| U215 | A click on the map discarded a crew report | The text was in the form | It is in the store until it is sent, and a banner leads back to it |
+| U218 | Three steps back moved one minute | Each started from the displayed time | They start from the requested one |
+
+A step of a what-if now names why it sheds load (U217). Cancelling a job keeps the view, and any wait can be stopped (U216); that has no test.
+
+**Changed tests.** The test that "only new evidence is a revision" expected U205. It now requires at least the voltages that the API shows as having become known or unknown.
+One section's title and one selector changed. `test_a_line_with_a_flow_is_not_drawn_as_open` read a live view once, and failed once at a load average above 100; it now waits for its condition.

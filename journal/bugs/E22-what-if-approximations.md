@@ -7,7 +7,8 @@
 
 **Fix.** The screening is gone. **Still open:** `outcome_range` is no bound, and it does not vary the line parameters; with 2% errors in
 them, 12 of 60 jobs tripped other lines than the true grid. The version does not publish the level of those errors (E9), and a bound on a
-cascade needs a search over all orders of trips. Transients, frequency and real protection are not simulated.
+cascade needs a search over all orders of trips. Transients, frequency and real protection are not simulated. Since 0.5.0 a result
+[lists the branches near their pickup](../unit-statuses.md#other-parts-of-a-result).
 
 **Test.** `test_a_variant_has_the_outcome_of_a_cascade_on_its_inputs` in tests/whatif/test_study.py. It replaces the two tests of the
 screening.

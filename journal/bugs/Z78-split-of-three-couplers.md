@@ -16,8 +16,8 @@ Couplers without a published flow carry what the others leave.
 | A ring with a parallel pair | 13.7, 9.9 | 14.3, 5.7 |
 | A ring with a chord | 16.7, 12.4 | 13.6, 14.6 |
 
-**Open: a ring that stays closed.** The fit cannot remove that error, because one version gives only one relation among a ring's impedances. In the
-test in tests/known_bugs/test_what_if_limits.py, every impedance of one coupler gives the same readings. The result now warns.
+**Undecidable: a ring that stays closed.** The fit cannot remove that error, because one version gives only one relation among a ring's impedances. In the
+test, every impedance of one coupler gives the same readings. The result warns, and gives [bounds](../unit-statuses.md#other-parts-of-a-result).
 
 **Test.** tests/whatif/test_ambiguous_inputs.py.
 

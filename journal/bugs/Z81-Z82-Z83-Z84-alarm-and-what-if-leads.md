@@ -9,8 +9,8 @@
 | Z83 | A cancelled what-if ran and stored its result | A paused API node processed a POST that its client had abandoned | A POST or DELETE changes the cancellation only while its connection is open |
 | Z84 | The error for an empty `p_mw` in a capability curve named the table `gen` | The points were validated as generators' schedules | It names the curve |
 
-**Limits.** Z81 is still possible over two model changes, if the first removes the sensor's ID and the second reuses it while the ended alarm is listed:
-the list does not store a breaker's branch. The fix of Z83 needs a proxy to close its connection when the client does.
+**Limits.** Z81 was still possible over two model changes, if the first removes the sensor's ID and the second reuses it while the ended alarm is listed:
+the list stores a breaker's branch only [since 0.5.0](../unacknowledged-alarms.md#breakers). The fix of Z83 needs a proxy to close its connection when the client does.
 
 **Unchanged.** In DC mode, a transformer that an action leaves open at one end draws 0 MW instead of its iron losses, 0.5 MW in a test.
 That mode simulates no change in losses.

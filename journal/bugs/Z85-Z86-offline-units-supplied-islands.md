@@ -5,10 +5,10 @@
 **Z85.** A unit counted as a pump only while its assumed output was negative. A stopped pump, or one beside a load below its schedule, therefore had its
 rating as a reserve. A scheduled pump now stays one unless its lowest possible output is positive.
 
-**Open: Z86.** A static generator hides the output of a regulating unit at its bus. Without a status sensor, that unit has the model's status, or is
+**Z86.** A static generator hides the output of a regulating unit at its bus. Without a status sensor, that unit has the model's status, or is
 started by an export above the other's capacity. The readings are the same whether it is online or not, so no rule gives the right loss in both cases.
-The result now warns if an island has no other source. A variant without such units has not been tried.
+The result warns if an island has no other source, and has [a variant](../unit-statuses.md) with the other status.
 
-**Test.** tests/whatif/test_ambiguous_inputs.py, and for Z86 tests/known_bugs/test_what_if_limits.py.
+**Test.** tests/whatif/test_ambiguous_inputs.py.
 
 **Cost.** A scheduled pump that generates less than 25% of the load beside it has no reserve.
