@@ -69,7 +69,7 @@ On real nodes: `tests/cluster/test_unlogged_version.py`, `test_rollback.py` and 
 In a rolling upgrade from 0.4.0, with a `served-manifest.json` in place, the upgraded API node deleted the file. Its `/v1/audit` answered 503 until one log node was upgraded too. After both API disks were
 erased, the 4 records that upgraded nodes had stored on upgraded log nodes came back, and the 6 earlier ones did not.
 
-Two independent reproductions can no longer set their trigger. N201 waits for the file to appear. S2 (`--variant last-version`) expects a version to be served while every log node is paused, and now gets 503.
+Two independent reproductions can no longer set their trigger. N201 waits for the file to appear, and holds without that wait. S2 (`--variant last-version`) expects a version to be served while every log node is paused, and now gets 503.
 `test_confirmations.py` covers both.
 
 ## Deleted

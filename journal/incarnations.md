@@ -62,7 +62,8 @@ By hand, on three addresses with etcd and TLS: `init`, three exports, `bootstrap
 under the new configuration, and joined once restored. The first `bootstrap` failed there: it waited 30 s for the members to serve, and on the overloaded machine they took longer to load
 their kernels. It now ends when the disks are formatted. In a rolling upgrade from 0.4.0, an erased log node joined two members of that release.
 
-Of the independent reproductions, two with an S3 server (D4, D5) need `archive_is_redundant = true` since Y201, and were not run.
+Of the independent reproductions, two with an S3 server (D4, D5) need `archive_is_redundant = true` since Y201, and were not run. C7 and O22 ended in their setup, at a load
+average of over 100: an etcd member had not restarted within 4 s, and a what-if node did not answer.
 
 ## Deleted
 
