@@ -33,7 +33,7 @@ REASON_EXPLANATIONS = {
     Reason.NO_ANGLE_REFERENCE: "No determined path leads from this bus to its island's angle reference.",
     Reason.INFERRED_FROM_FLOWS: "No usable report gives the position, but the flows and voltages around it do.",
     Reason.NO_EVIDENCE: "Neither a usable report nor the flows determine the position.",
-    Reason.CONTRADICTED: "The reported position contradicts the flows.",
+    Reason.CONTRADICTED: "Other readings contradict it.",
     Reason.OVERRIDE: "An operator entered a crew's report of this position.",
     Reason.REPORTED_DEAD: "One gateway's exact zeros report an outage, but failed inputs would read the same.",
 }
@@ -124,12 +124,13 @@ class ProvenanceSources:
             if system.sensors.is_on_change[sensor] and not quantity["flags"] & QuantityFlag.ON_CHANGE:
                 return "expired"
             return "not_converged" if area_reason == Reason.NOT_CONVERGED else "used"
-        breaker = frame.breakers[system.sensor_target_index[sensor] - system.partition.breaker_start[area]]
+        # The version has the evidence after its crew reports were judged, which a rebuilt frame lacks.
+        breaker = state.breakers[system.sensor_target_index[sensor] - system.partition.breaker_start[area]]
         if age_us > MAX_READING_AGE_US and not system.sensors.is_on_change[sensor]:
             return "expired"
         if breaker["evidence"] != Evidence.FRESH:
             return Evidence(breaker["evidence"]).name.lower()
-        return "used" if value == breaker["position"] else "superseded"
+        return "used" if value == breaker["last_report_position"] else "superseded"
 
     def _compute_residual(self, sensor: int, value: float, states: Mapping[int, State]) -> float | None:
         system, sensors = self._system, self._system.sensors
