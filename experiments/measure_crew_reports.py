@@ -41,15 +41,19 @@ async def measure_reports(directory, report_count, duration_s):
                 await client.suppress_sensor(sensor_id, reason="measurement", duration_s=duration_s + 600)
 
         await asyncio.gather(*map(enter_report, rows))
-        reasons, deadline_s = [], time.monotonic() + duration_s
+        samples, deadline_s = [], time.monotonic() + duration_s
         async with client.subscribe() as subscription:
             while time.monotonic() < deadline_s:
-                reasons.append(get_breakers(await anext(subscription))["reason"][rows])
+                samples.append(get_breakers(await anext(subscription))[rows])
         overruled_ids = {item.sensor.sensor_id.encode() for item in await client.list_overrides() if item.overruled_at}
     is_overruled = np.isin(system.sensors.id[system.breakers.sensor_index[rows]], list(overruled_ids))
-    counts = Counter(np.array(reasons)[:, ~is_overruled].ravel().tolist())
+    table = np.array(samples)
+    has_operated = (table["last_report_position"] != breakers["position"][rows]).any(axis=0)
+    counts = Counter(table["reason"][:, ~has_operated].ravel().tolist())
     shares = {Reason(reason).name.lower(): round(count / counts.total(), 4) for reason, count in counts.most_common()}
-    print(f"{len(reasons)} versions; overruled: {sorted(item.decode() for item in overruled_ids)}; others: {shares}")
+    wrong_count = (is_overruled & ~has_operated).sum()
+    print(f"{len(table)} versions; {has_operated.sum()} breakers operated; of the others, {wrong_count} were overruled")
+    print(f"their reasons: {shares}")
 
 
 if __name__ == "__main__":

@@ -72,6 +72,7 @@ def test_timely_readings_need_neither_a_scan_nor_a_review(world):
         for sensor in (NEAR_FLOW, FAR_FLOW):
             world.add_reading(sensor, world.time_s + 0.15, NEUTRAL)
         assert world.publish_version(0.1) == APPLIED
+    assert world.is_applied_in_past(8.05)
     assert ([shard.scan_count for shard in world.shards], world.past_state_count) == (counts, 0)
 
 
@@ -228,6 +229,20 @@ def test_a_review_is_cancelled_once_flows_have_confirmed_the_report(world):
     world.add_reading(NEAR_FLOW, world.time_s, AGREES)
     world.publish_version(0.05)
     assert (world.publish_versions(3), world.past_state_count) == (APPLIED, 0)
+
+
+@pytest.mark.parametrize(("sensor", "agreeing_sensor"), [(STATUS, STATUS), (FAR_FLOW, NEAR_FLOW)])
+def test_a_past_state_does_not_rest_on_an_agreement_that_a_later_copy_has_voided(world, sensor, agreeing_sensor):
+    world.is_history_up = False
+    world.publish_versions(10)
+    world.add_reading(sensor, 2, DIFFERS)
+    send_statuses(world, agreeing_sensor, AGREES)
+    world.publish_versions(9)
+    assert world.is_applied_in_past(18.5)
+    world.add_reading(agreeing_sensor, 10.5, AGREES, Quality.INVALID)
+    send_statuses(world, SECOND_STATUS, AGREES)
+    world.publish_versions(7)
+    assert not world.is_applied_in_past(18.5)
 
 
 def test_a_resent_flow_that_was_replaced_while_fresh_changes_no_report(world):

@@ -86,8 +86,8 @@ class PastReports:
             elif state.is_uncontested(report) and start_us >= (base.as_of_us if base else time_us) - MAX_CURSOR_LAG_US:
                 breaker = int(system.partition.breaker_start[area]) + report.row
                 candidates.append(_PastReport(breaker, report, state, later))
-        if candidates:
-            await self._advance_states(system, candidates, known_at, time_us)
+        if unproven := [item for item in candidates if not (item.later and item.state.adopt_proof(item.later))]:
+            await self._advance_states(system, unproven, known_at, time_us)
         for _, report, state, later in candidates:
             state.start_version(time_us, is_covered=True)
             if later is not None:

@@ -142,6 +142,8 @@ class ReportState(msgspec.Struct, array_like=True):
     """The readings of these times in any version up to their end are evaluated, so that a review skips their copies."""
     overtaking: list[Span] | None = None
     """During a review, the times of the readings that have arrived since its start."""
+    void_times: list[Span] = []
+    """Of all watched sensors, for `adopt_proof`."""
 
     @property
     def id(self) -> ReportId:
@@ -179,6 +181,7 @@ class ReportState(msgspec.Struct, array_like=True):
     def add_statuses(self, sensor_id: str, kind: int, span: Span) -> None:
         """Rule 2. Add a summary's void readings before its good ones."""
         if kind == ReadingKind.VOID:
+            self.void_times = merge_spans([*self.void_times, span])
             self._get_status(sensor_id).add_void(span)
         else:
             self._get_status(sensor_id).add_positions(span, kind == self.position)
@@ -186,6 +189,7 @@ class ReportState(msgspec.Struct, array_like=True):
     def add_analogs(self, area: int, kind: int, span: Span, as_of_us: int) -> None:
         """`as_of_us` is that of the newest frames that have been requested."""
         if kind == ReadingKind.VOID:
+            self.void_times = merge_spans([*self.void_times, span])
             self.revoke_confirmation(span)
         elif span[1] > self.created_at_us:
             self.arrivals.append((as_of_us, area, span))
@@ -269,8 +273,24 @@ class ReportState(msgspec.Struct, array_like=True):
         self._clear_times(list(self.unevaluated), subtract_spans(reviewed, self.overtaking or ()))
         self.overtaking = None
 
+    def adopt_proof(self, later: "ReportState") -> bool:
+        """For a past state: take what summaries would add from `later`, the state in the version that knows it.
+
+        Return False if that cannot tell: a status has differed since, or an agreement may have got a void copy.
+        """
+        if not later.is_covered or later.overruled_at_us:
+            return False
+        for sensor_id, item in later.statuses.items():
+            if not (own := self._get_status(sensor_id)).is_suppressed and item.differed_us > own.differed_us:
+                return False
+        agreements = [self.confirmation, *((item.agreed_us, item.agreed_us) for item in self._list_used_statuses())]
+        if any(clip_spans(later.void_times, *span) for span in agreements):
+            return False
+        self.arrivals, self.unevaluated = [], {0: later.list_pending()}
+        return True
+
     def adopt_reviews(self, later: "ReportState") -> None:
-        """For a past state: accept what `later`, the state in the version that knows it, has evaluated since."""
+        """Otherwise, after the summaries: accept what `later` has evaluated since."""
         if later.is_covered and not later.overruled_at_us:
             cleared = subtract_spans([(0, MAX_EVENT_TIME_US)], later.list_pending())
             self._clear_times(list(self.unevaluated), cleared)

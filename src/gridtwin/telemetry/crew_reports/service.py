@@ -82,7 +82,7 @@ class SummaryService:
             entries = self._scan_entries(request, start_counts, cut, areas)
             builder = SummaryBuilder(request)
             entries = itertools.takewhile(lambda _: not is_cancelled, entries)
-            builder.add_entries(self._pace_entries(entries) if is_long else entries, start_counts)
+            builder.add_entries(self._pace_entries(entries) if is_long or request.is_past else entries, start_counts)
             return builder.list_spans()
 
         try:
