@@ -61,11 +61,33 @@ asymmetric delays and losses. It fails without the arrival check, the lookup, th
 - The first version flagged a right clock in 30 of 10,000 schedules. The boot's first sample had a slow downlink, and was kept because the next one was not wholly
   inside it. A slow sample now gives way to any better one that agrees with it: 0 of 10,000.
 
+On a real cluster, gateways of this release and of 0.4.0 were paused for 4 s with all of their clocks, or had their uplink delayed by 1.5 s for 16 s. Each paused one had
+311 mistimed readings, all flagged. Each delayed one delivered all of its 470 or 471 as good.
+
+## Overload
+
+The first version deepened an overload. Gateways had filled their sockets with provisional batches, and a starved node spent its CPU on reading and refusing them.
+Two rules followed. A prompt batch proves the late ones before it on its connection, which covers a node that reads late. And behind a queue of over 64 KiB and 0.25 s,
+the client sends only proven batches; after a refusal it starts again with four in flight.
+
+These are accepted readings per second of 600 gateways, with three replicas on one core, in runs of 20 s on a busy machine:
+
+| Offered | Before this mechanism | First version | With both rules |
+|---|---|---|---|
+| 20M; the simulator has other cores | 8.4M | not run | 10.3M, 8.5M |
+| 12M; the simulator shares three cores with the cluster, at a higher priority | 9.0M, on 0.90 log cores | 0.85M, on 0.37 | 1.9M, on 0.38 |
+| 30M; likewise | 9.4M, 6.2M, on 0.97 and 0.63 | 600, 1,200, on 0.21 and 0.14 | 0.57M, on 0.28 |
+
+The last two rows do not compare equal loads. The earlier client judged each late batch with a sort, so its simulator fell behind, skipped flushes, offered only 7 to 10M,
+and left the nodes more CPU. Even for each core, though, a node that is starved until its samples take over 1 s now stores half as much or less. That remains.
+
 ## Cost
 
 - A machine that may be paused loses the use of a backlog that a reboot ends, and sends nothing while its uplink lags by over 1 s.
 - A pause that a step then corrects flags the whole outage; 0.4.0 kept the part after the step. So does a slew to over 1 s ahead, which it interpolated.
 - A clock whose error is within a slow link's round trip of 1 s stays undecided, and its readings wait in the spool.
 - A flagged copy can still overtake a good one that no node has acknowledged yet. Both are then stored, and the reading is flagged.
+- With four slow and two fast clocks among 150 gateways, three log nodes took 0.68 and 0.95 cores together, against 0.50 and 0.59. The runs also published different
+  numbers of versions. Lookups share a node's 0.15 cores for scans with the queries of readings.
 - CPU time on a busy machine, best of 15, twice: `submit_encoded` with its acknowledgement took 25 to 28 µs before and after. Validation took 3.5 ns for each reading
   before, and 3.8 to 4.2 ns after, with the count of late readings (Y211).

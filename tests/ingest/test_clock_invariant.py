@@ -115,7 +115,7 @@ class World:
         self.elapse(uplink_s)
         for record, message in messages.items() if loss != "batch" else ():
             if not await self.store_batch(message):
-                self.clock.record_lag()
+                self.clock.suspend_extrapolation()
             elif loss == "nothing":
                 self.records.remove(record)
 

@@ -136,6 +136,7 @@ class GatewayClock:
             self._earlier_spans.append((span, self._epoch_number))
             self._span_start_us, self._span_offset_us = time_us - idle_us, offset_us
             self._epoch_start_us = min(self._epoch_start_us, self._span_start_us)
+            self.suspend_extrapolation()  # A prompt batch of the new offset would prove a late one of the old.
         self._offset_us, self._monotonic_us = offset_us, after_us
         if has_stepped:
             self.time_us, self._epoch_start_us = time_us, self._span_start_us
@@ -160,15 +161,15 @@ class GatewayClock:
         self._requested_us = max(self._requested_us, requested_us)
         self._update_status()
 
-    def record_lag(self) -> None:
-        """A provisional batch has arrived late, so the machine may have been paused since the last sample."""
+    def suspend_extrapolation(self) -> None:
+        """Make the times after the last sample wait for the next."""
         self.boot.extrapolation_end_us = 0
 
     def record_dispute(self) -> None:
         """Most gateways contradict the cluster clock, so the latest samples that contradict this one are void."""
         while self.boot.samples and self._compare_last_sample() > ClockStatus.UNDECIDED:
             self.boot.samples = self.boot.samples[:-1]
-        self.boot.extrapolation_end_us = 0
+        self.suspend_extrapolation()
         self._update_status()
 
     def expedite_sample(self) -> None:

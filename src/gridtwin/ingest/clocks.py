@@ -10,7 +10,7 @@ from typing import Protocol
 
 import numpy as np
 
-from gridtwin.arrays import RecordArray
+from gridtwin.arrays import BoolArray, RecordArray
 from gridtwin.ingest.validation import Verdict
 from gridtwin.model.sensors import Quality
 from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE, MAX_CLOCK_LEAD_US, READING_DTYPE
@@ -96,6 +96,8 @@ class ClockMonitor:
         leads_us, is_valid = results["clock_lead_us"], results["verdict"] <= Verdict.REPLAY
         is_lagging = leads_us < -MAX_CLOCK_LEAD_US
         is_selected = is_lagging & results["needs_proof"]
+        if is_selected.any():
+            is_selected &= ~_find_witnessed_rows(connections, is_valid & ~is_lagging & results["needs_proof"])
         if self._slow_clocks:
             is_selected |= np.array([connection in self._slow_clocks for connection in connections])
         for row in np.flatnonzero(is_selected & is_valid).tolist():
@@ -137,3 +139,12 @@ class ClockMonitor:
         result["has_good_time"] = not is_flagged.all()
         if header["reported_from_us"] <= sent_at_us + MAX_CLOCK_LEAD_US:
             header["reported_from_us"] = header["reported_until_us"] = 0
+
+
+def _find_witnessed_rows(connections: Sequence[ClockedConnection], is_prompt: BoolArray) -> BoolArray:
+    """Mark the batches that precede a prompt one on their connection, which proves them too.
+
+    That is the usual case at a node that reads late. A gateway that takes samples sends no such pair across a step.
+    """
+    last_rows = {connections[row]: row for row in np.flatnonzero(is_prompt).tolist()}
+    return np.array([last_rows.get(item, 0) > row and item.judged_until_us > 0 for row, item in enumerate(connections)])
