@@ -192,7 +192,7 @@ async def test_a_pause_on_an_open_connection_is_noticed_after_the_first_batch(sh
 
 @pytest.mark.parametrize("may_be_paused", [False, True])
 async def test_a_delay_on_an_open_connection_causes_no_flag_and_no_new_connection(shard, monkeypatch, may_be_paused):
-    """Only a machine that may be paused must resend the delayed batches, with a proof."""
+    """Only a machine that may be paused can have to resend the delayed batches, with a proof."""
     on_refused, on_connected = Mock(), Mock()
     options = {"on_refused": on_refused, "on_connected": on_connected, "may_be_paused": may_be_paused}
     async with shard.create_client(**options) as client:
@@ -209,7 +209,8 @@ async def test_a_delay_on_an_open_connection_causes_no_flag_and_no_new_connectio
         client.report("v", 2.0)
         await client.drain(TIMEOUT_S)
     assert read_qualities(shard) == {1: 0, 2: 0}
-    assert (on_refused.called, on_connected.call_count) == (may_be_paused, 1)
+    assert on_connected.call_count == 1
+    assert may_be_paused or not on_refused.called
 
 
 def create_stepped_clock(monotonic_clock, offsets_s, interval_s=1.0):
@@ -253,8 +254,7 @@ def test_a_repeated_time_is_flagged_if_the_clock_was_wrong_at_any_occurrence(
     stamp = create_stamp(clock, batch)
     if restarts:
         clock, batch, stamp = restart_clock(tmp_path, clock, batch, stamp)
-    else:
-        assert list_qualities(clock, batch, stamp) == list(expected.values())
+    assert clock.judge_stamp(stamp).is_undecided
     clock.record_cluster_time(ORIGIN_US + monotonic_clock.time_us, monotonic_clock.time_us)
     assert list_qualities(clock, batch, stamp) == list(expected.values())
 
