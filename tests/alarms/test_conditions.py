@@ -197,11 +197,11 @@ def test_dead_bus_has_an_alarm_if_it_had_an_injection_that_the_model_lacks(syste
 def test_bus_that_is_reported_dead_has_a_loss_of_supply_until_it_is_energized(grid):
     bus, other = np.flatnonzero(~grid.system.grid.buses.is_zero_injection)[:2]
     for index, reason in ((bus, Reason.REPORTED_DEAD), (other, Reason.UNOBSERVABLE)):
-        grid.state.energized[index] = 0, Label.UNKNOWN, reason
+        grid.state.energized[index] = 0, Label.UNKNOWN, reason, 0, 0
     (alarm,) = grid.advance(20)
     assert (alarm.kind, alarm.element_id) == ("loss_of_supply", grid.system.grid.buses.id[bus])
     assert alarm.cause.startswith("Reported outage around")
-    grid.state.energized[bus] = 1, Label.OBSERVED, Reason.MEASURED
+    grid.state.energized[bus] = 1, Label.OBSERVED, Reason.MEASURED, 0, 0
     assert [(item.key, bool(item.ended_at)) for item in grid.advance(6)] == [(alarm.key, True)]
 
 
