@@ -11,6 +11,7 @@ from gridtwin.backup.key_directory import KeyDirectory
 from gridtwin.backup.snapshots import Backup, Snapshot
 from gridtwin.cli import registry_changes
 from gridtwin.cli.connections import Connections
+from gridtwin.cluster import credential_follower
 from gridtwin.cluster.confirmation import confirm_registry, read_candidates, select_registry
 from gridtwin.cluster.credential_follower import CredentialFollower
 from gridtwin.errors import AuthenticationError, UnavailableError
@@ -78,6 +79,7 @@ class World:
         self.random, self.directory, self.warnings, self.steps = random.Random(seed), directory, [], []
         monkeypatch.setenv("GRIDTWIN_KEY_DIRECTORY", str(directory / "keys"))
         monkeypatch.setattr(registry_changes, "report_warning", self.warnings.append)
+        monkeypatch.setattr(credential_follower, "random", random.Random(seed))
         self.config = create_config(directory / "0/secrets", NODES, incarnation_id="0")
         self.valid = {}
         """By name."""

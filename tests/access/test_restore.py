@@ -21,6 +21,7 @@ from gridtwin.runtime.profile import load_profile
 from gridtwin.runtime.security import Security
 from tests.archive.test_lost_model import LAYOUT
 from tests.cluster.test_commands import fetch_url, run_command
+from tests.cluster.test_rollback import wait_for_version
 from tests.log.harness import flip_byte
 from tests.polling import wait_until
 from tests.support.credentials import fetch_credential
@@ -36,7 +37,8 @@ def original(small_system, tmp_path_factory):
     with pytest.MonkeyPatch.context() as patch, Supervisor(config_path) as supervisor:
         patch.setenv("GRIDTWIN_KEY_DIRECTORY", str(directory / "keys"))
         supervisor.wait_until_ready()
-        assert "backup.key. Keep a copy" in wait_until(lambda: run_command("backup", config_path, location))
+        asyncio.run(wait_for_version(supervisor, 1))
+        assert "backup.key. Keep a copy" in run_command("backup", config_path, location)
         run_command("credentials", "revoke", config_path, "viewer")
         run_command("backup", config_path, location, "--verify")
         credentials = {name: fetch_credential(config_path, name if name != "ada" else "viewer", name) for name in NAMES}

@@ -1,7 +1,10 @@
 """A revocation on a running cluster."""
 
+import asyncio
+
 from gridtwin.runtime.secret_paths import REGISTRY_NAME
 from tests.cluster.test_commands import fetch_url, run_command
+from tests.cluster.test_rollback import wait_for_version
 from tests.polling import wait_until
 from tests.support.credentials import fetch_credential
 
@@ -40,6 +43,7 @@ def test_a_name_that_was_never_issued_is_refused(running_cluster):
 def test_a_recovered_administrators_directory_undoes_no_later_revocation(running_cluster, tmp_path):
     config_path, directory = running_cluster.config_path, tmp_path / "recovered"
     credentials = [fetch_credential(config_path, "viewer", name) for name in ("bob", "eve", "viewer")]
+    asyncio.run(wait_for_version(running_cluster, 1))
     run_command("backup", config_path, tmp_path / "backup")
     run_command("credentials", "revoke", config_path, "bob")
     run_command("credentials", "recover", tmp_path / "backup", directory)

@@ -47,9 +47,9 @@ async def test_a_credential_that_no_running_node_accepts_is_reported(cluster):
 async def test_a_client_outlasts_the_restart_of_its_only_node(cluster):
     """A41."""
     await cluster.publish()
-    async with create_client(cluster, [0], timeout_s=0.5) as client, client.subscribe() as subscription:
-        await retry_while_unavailable(client.get_status)
+    async with create_client(cluster, [0]) as client, client.subscribe() as subscription:
         await asyncio.wait_for(anext(subscription), TIMEOUT_S)
+        client.timeout_s = 0.3
         await cluster.stop_node(1)
         for _ in range(3):
             with pytest.raises(UnavailableError):

@@ -93,6 +93,11 @@ def test_an_added_node_is_certified_only_where_the_authoritys_key_is(config, sec
         Security.for_node(config, second)
 
 
+def test_a_certified_node_starts_beside_an_authority_key_that_it_cannot_read(config, security):
+    security.paths.ca_key.write_bytes(b"")
+    assert Security.for_node(config, NODES[0]).certificate == security.certificate
+
+
 def test_a_host_with_the_certificate_of_another_incarnation_does_not_start(config, security):
     security.paths.ca_key.unlink()
     with pytest.raises(InvalidInputError, match="incarnation=original; expected aaaa"):

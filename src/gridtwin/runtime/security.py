@@ -1,5 +1,6 @@
 """A process's secrets: its certificate, its TLS contexts, and what it needs to verify peers and credentials."""
 
+import os
 import ssl
 from collections.abc import Sequence
 from functools import cached_property
@@ -26,11 +27,12 @@ class Security:
     """Each `get_*_context` returns None for plain TCP."""
 
     def __init__(self, config: ClusterConfig, certificate_paths: Sequence[Path]) -> None:
-        """The process presents the first of `certificate_paths` that exists."""
+        """The process presents the first of `certificate_paths` that it can read."""
         self.paths, self._tls = SecretPaths.from_config(config), config.tls
         self._incarnation = format_incarnation(config.incarnation_id)
         self._names = {node.rpc_address: node.name for node in config.nodes}
-        self.certificate_path = next((path for path in certificate_paths if path.is_file()), certificate_paths[0])
+        readable_paths = (path for path in certificate_paths if os.access(path, os.R_OK))
+        self.certificate_path = next(readable_paths, certificate_paths[0])
         for path in (self.paths.ca_certificate, self.certificate_path):
             if not path.is_file():
                 raise InvalidInputError(
@@ -156,5 +158,5 @@ def _certify_if_possible(config: ClusterConfig, nodes: Sequence[NodeConfig]) -> 
     if SecretPaths.from_config(config).ca_key.exists():
         try:
             certify_nodes(config, nodes)
-        except OSError as error:  # The directory can be read-only.
+        except (OSError, InvalidInputError) as error:  # The directory can be read-only, or the key another user's.
             logger.warning("certificate_not_issued", error=str(error))
