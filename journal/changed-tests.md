@@ -98,3 +98,7 @@ The model-run tests of these fixes read the changes.
 A further model-run review read all changes from a3682da to e259c57. The return of E21's oscillating load to the expected failures, and the
 set-up of `test_evidence_fetch.py`, are not laxer. J33's pause had grown from 2 to 20 s; both are now tested. docs/labels.md promises less in two places,
 as costs of fixes: X52's unknown buses, and H9's later listing of a rejected sensor. Both are known issues.
+
+## Crew reports in 0.5.0
+
+They are listed in [crew-report-state.md](crew-report-state.md#changed-tests), and have not been reviewed yet.

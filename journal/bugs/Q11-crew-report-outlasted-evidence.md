@@ -19,3 +19,5 @@ node asks every replica, because only one may have scanned: `test_flows_before_a
 
 **Remains.** Late flows end a report only after their review, which needs a history node. Only a gateway's newest time is reviewed, and the scan covers only
 areas with a report.
+
+**Closed in 0.5.0**, where [the report's state](../crew-report-state.md) replaces this fix.

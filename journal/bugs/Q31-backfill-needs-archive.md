@@ -15,3 +15,5 @@ readings are there.
 **Rejected.** Serving frames without the report while the archive is absent: their cuts would declare the unread statuses evaluated, and another replica would apply the report.
 
 **Open.** tests/known_bugs/test_crew_reports.py shows that wait.
+
+**Closed in 0.5.0**, where [the report's state](../crew-report-state.md) replaces this fix.

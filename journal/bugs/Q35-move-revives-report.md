@@ -55,3 +55,5 @@ A node with an empty disk knows of no incomplete move.
 
 **Attempt.** A node without the file treated each gateway's last move as incomplete, until the old shard confirmed its forwarding.
 That passed with a mocked old shard, but was not run on a cluster, and is left out. By reading, it also withholds correct reports during an upgrade from 0.3.0 and after a restore.
+
+**Closed in 0.5.0**, where [the report's state](../crew-report-state.md) replaces this fix.

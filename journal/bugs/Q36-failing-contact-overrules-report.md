@@ -24,3 +24,5 @@ The change then overruled the report, because no record said that flows had conf
 **Fix.** The worker also counts a confirmation that it is still logging (`test_a_confirmation_counts_while_it_is_being_logged`).
 
 **Open.** The 33rd refuted change overrules the report (tests/known_bugs/test_crew_reports.py). Without the limit, a failing contact would keep any number of segments on the local disk.
+
+**Closed in 0.5.0**, where [the report's state](../crew-report-state.md) replaces this fix.

@@ -13,3 +13,5 @@ because it may need the archive (Q31); until it ends, the report applies as it d
 
 **Open.** tests/known_bugs/test_crew_reports.py shows the report applying during the scan. Withholding until then was rejected: a node cannot tell which silent
 sensors have differed, so correct reports would lapse on each upgraded or new node, for as long as the archive is absent.
+
+**Closed in 0.5.0**, where [the report's state](../crew-report-state.md) replaces this fix.

@@ -14,3 +14,5 @@ Asking the old shard is not enough, because it releases that table after the mov
 **Test.** tests/telemetry/test_late_evidence.py.
 
 **Cost.** A history node loads the earlier model.
+
+**Closed in 0.5.0**, where [the report's state](../crew-report-state.md) replaces this fix.

@@ -27,3 +27,5 @@ in its past states; it now uses only flows (tests/history/test_late_flow_review.
 including its waits for a starting shard and for a version, so a wait of 5 s postponed the next pass by 20 s.
 Only the time for past states counts now (`test_only_computation_extends_the_pause`).
 With four clusters on four cores, the test failed again: the restarted history node was not ready after 28 s, and the limit includes that start.
+
+**Closed in 0.5.0**, where [the report's state](../crew-report-state.md) replaces this fix.

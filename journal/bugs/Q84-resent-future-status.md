@@ -19,3 +19,5 @@ A copy of an earlier marked reading still counts, because the table joins past m
 
 **Failed attempt.** Treating every reading up to the newest void time as unusable passed that test. It also discarded a late, good reading
 that contradicts the report, which then applied. An exact fix must keep and log every void time.
+
+**Closed in 0.5.0**, where [the report's state](../crew-report-state.md) replaces this fix.
