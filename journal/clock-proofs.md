@@ -67,19 +67,21 @@ On a real cluster, gateways of this release and of 0.4.0 were paused for 4 s wit
 ## Overload
 
 The first version deepened an overload. Gateways had filled their sockets with provisional batches, and a starved node spent its CPU on reading and refusing them.
-Two rules followed. A prompt batch proves the late ones before it on its connection, which covers a node that reads late. And behind a queue of over 64 KiB and 0.25 s,
-the client sends only proven batches; after a refusal it starts again with four in flight.
+So a prompt batch now proves the late ones before it on its connection, which covers a node that reads late, and after a refusal the client starts again with four batches in flight.
+
+A further rule was tried and removed: behind a queue of over 64 KiB and 0.25 s, the client sent only proven batches. It gained nothing clear. In one of two runs a gateway had flushes
+open without any retry signal, which the checker counts against P3, and that rule holds batches back without one.
 
 These are accepted readings per second of 600 gateways, with three replicas on one core, in runs of 20 s on a busy machine:
 
-| Offered | Before this mechanism | First version | With both rules |
-|---|---|---|---|
-| 20M; the simulator has other cores | 8.4M | not run | 10.3M, 8.5M |
-| 12M; the simulator shares three cores with the cluster, at a higher priority | 9.0M, on 0.90 log cores | 0.85M, on 0.37 | 1.9M, on 0.38 |
-| 30M; likewise | 9.4M, 6.2M, on 0.97 and 0.63 | 600, 1,200, on 0.21 and 0.14 | 0.57M, on 0.28 |
+| Offered | Before this mechanism | First version | Now | With the removed rule |
+|---|---|---|---|---|
+| 20M; the simulator has other cores | 8.4M | not run | 7.2M | 10.3M, 8.5M |
+| 12M; the simulator shares three cores with the cluster, at a higher priority | 9.0M, on 0.90 log cores | 0.85M, on 0.37 | 4.1M, 3.6M, on 0.57 and 0.54 | 1.9M, on 0.38 |
+| 30M; likewise | 9.4M, 6.2M, on 0.97 and 0.63 | 600, 1,200, on 0.21 and 0.14 | not run | 0.57M, on 0.28 |
 
 The last two rows do not compare equal loads. The earlier client judged each late batch with a sort, so its simulator fell behind, skipped flushes, offered only 7 to 10M,
-and left the nodes more CPU. Even for each core, though, a node that is starved until its samples take over 1 s now stores half as much or less. That remains.
+and left the nodes more CPU. For each log core, the overloaded nodes store about 7M readings a second, against 9 to 10M. That remains (J61).
 
 ## Cost
 
@@ -91,3 +93,21 @@ and left the nodes more CPU. Even for each core, though, a node that is starved 
   numbers of versions. Lookups share a node's 0.15 cores for scans with the queries of readings.
 - CPU time on a busy machine, best of 15, twice: `submit_encoded` with its acknowledgement took 25 to 28 µs before and after. Validation took 3.5 ns for each reading
   before, and 3.8 to 4.2 ns after, with the count of late readings (Y211).
+
+## Changed tests
+
+| Tests in tests/ingest | Change | Reason |
+|---|---|---|
+| The known bugs J4 (outage), J12 with a step, and J5 | They assert the flag | No rule can decide them |
+| `test_a_pause_of_the_machine_in_an_outage_is_flagged_after_the_clock_was_stepped`; the slew to 1.2 s ahead in test_clock_samples.py | Flagged instead of good | Nothing proves those times |
+| `test_a_spooled_reading_is_judged_by_the_clock_that_stamped_it`, `test_a_step_in_an_outage_is_judged_after_a_reboot` | A reboot uses `may_be_paused=False` | A new test asserts the flag otherwise |
+| Those of a spool without stamps, and of a gateway without `time_us` | A wrong present clock flags all that is not stored | J5's safe default |
+| `test_a_batch_that_waited_in_a_socket...`, `...sent_with_the_hello...`, `test_a_delay_on_an_open_connection...`, `test_a_batch_after_a_correction...` | A late batch is refused instead of stored, and is still never flagged | The arrival check |
+| `test_a_repeated_time_is_flagged...`, `test_an_undecided_sample_is_no_proof...`, `test_a_future_report_is_excused...`, `test_restarts_change_no_verdict...` | They wait for a sample, or flag where nothing proves the time | Undecided is no longer good |
+| Two of `acknowledged_us`, two of waiting for `clock.json`, the 30 s rule, ClockWarning, and `stored_until_us` in the JavaScript gateway | Deleted; a third now asserts that no batch waits | Their mechanisms are gone. The invariant's test and the lookup's tests cover their purpose. |
+| test_restored_tables.py, and R32's known bug | The tables have definitions; two rows without them hold more back | [Definitions](sensor-definitions.md) |
+| Z50's known bug | It copies the running client's files instead of deleting `repetitions.json` | That file now survives a crash |
+| tests/simulator/test_runner.py | A wrong clock claims nothing | The sink now gives samples, as a node does |
+
+N203's reproduction script finds a digit by the former layout of `clock.json`, and so stops. It holds with `"samples":[[` in its pattern, and
+`test_a_changed_digit_in_each_file_changes_no_reading` replaces it.

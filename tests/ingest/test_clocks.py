@@ -8,7 +8,7 @@ import pytest
 from gridtwin.model.sensors import Quality
 from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol import gateway as wire
-from gridtwin.protocol.batch import HEADER, IS_JUDGED, create_batches, encode_batch
+from gridtwin.protocol.batch import IS_JUDGED, create_batches, encode_batch
 from gridtwin.telemetry.table import TelemetryTable
 from tests.ingest.harness import TIMEOUT_S, AdjustableClock, wait_until
 from tests.ingest.test_server import create_message
@@ -107,18 +107,6 @@ async def test_only_a_later_prompt_batch_of_the_same_clock_proves_a_late_one(sha
     server._committer._store_batches([*server._connections] * 2, messages, 0.0, now_us, False)
     responses = [await connection.receive() for _ in messages]
     assert {item for item in responses if isinstance(item, int)} == set(shard.read_values("v")) == expected
-
-
-async def test_behind_a_long_queue_a_batch_is_sent_only_with_its_proof(shard, monkeypatch):
-    async with shard.create_client(flush_interval_s=None) as client:
-        live, messages = client._delivery.live, []
-        monkeypatch.setattr(live.link, "handle_tick", lambda _: None)
-        monkeypatch.setattr(live, "write_message", lambda message: messages.extend([message] * bool(message)))
-        client.submit_encoded(bytes(100_000), get_system_time_us(), 0)
-        await asyncio.sleep(0.3)
-        client.submit_encoded(bytes(10), get_system_time_us(), 0)
-        await wait_until(lambda: len(messages) == 2)
-        assert HEADER.unpack_from(messages[1])[3] == IS_JUDGED
 
 
 async def test_lasting_refusals_renew_the_connection_of_a_gateway_that_sends_no_proof(shard):

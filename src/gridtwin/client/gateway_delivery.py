@@ -39,9 +39,6 @@ MIN_LATENCY_DRIFT = 0.25
 """The fastest time rises by this many seconds per second, since a link or a disk can be slow without being full."""
 SWITCH_IN_FLIGHT_COUNT = 4
 """The limit after leaving a node that was slow. If all are, a larger resend would only grow old in the next socket."""
-MAX_UNPROVEN_QUEUE_S = 0.25
-MAX_UNPROVEN_QUEUE_BYTES = 64 << 10
-"""Behind a queue that exceeds both, a batch waits for its proof, because a node might read it only to refuse it."""
 MAX_REPLAY_START_DELAY_S = 1.0
 """Replay connections open at a random time within this delay, after the live connections of a reconnection storm."""
 REPLAY_IDLE_TIMEOUT_S = 10.0
@@ -270,12 +267,8 @@ class _LiveChannel(_Channel):
 
     def encode_if_decided(self, item: _Item, now_s: float) -> bytes:
         """Return the message for `item`, or nothing if it must wait."""
-        clock = self.delivery.callbacks.clock
-        if self.in_flight_bytes > MAX_UNPROVEN_QUEUE_BYTES and clock.boot.may_be_paused:
-            oldest_s = next(iter(self.in_flight.values())).sent_s
-            if now_s - oldest_s > MAX_UNPROVEN_QUEUE_S:
-                clock.suspend_extrapolation()
-        if (verdict := clock.judge_stamp(item.stamp)).is_undecided:
+        verdict = self.delivery.callbacks.clock.judge_stamp(item.stamp)
+        if verdict.is_undecided:
             self.undecided_items.append(item)
             return b""
         return self.encode_item(item, verdict, now_s)
