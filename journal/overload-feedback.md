@@ -1,0 +1,75 @@
+# Why the storm collapsed on a slow machine
+
+## Problem
+
+While the host withheld CPU, `storm.toml` on 0.4.0 went to a p50 of 4 s and 65% coverage. A slower machine may make versions later, but must not
+make them emptier, or add to its own delay. All figures are single runs on a virtual machine with 32 hardware threads. *Wait* is the
+seconds for which its CPUs waited for the host during a run of about 110 s. The evidence came from the sequencer's debug log, the reasons of
+unknown flows in each version, and `/proc/PID/schedstat` of each process, second by second.
+
+There were four causes. Two were not in the product.
+
+## 1. The host, on a fresh machine
+
+The first runs on a fresh machine had waits of 280 and 540 s. After 96 GiB of its memory had been written once, the next two had 9 and 18 s.
+The storm fills the page cache at 300 MB/s, and the host probably maps each page at its first use. Later runs still varied from 9 to 177 s.
+
+## 2. The simulator fell behind
+
+The guess was that the servers could not keep up. But in every collapse the gateways' arrival delay rose to 3.4 s and stayed there, while
+acknowledgements took 42 ms at p50: that is the simulator's `MAX_LAG_US`, beyond which it skips flushes. A gateway process's main thread
+needs 0.75 of a core, and on the full machine it waited for one 20% of the time. Skipped flushes are sequence gaps, so breakers became unknown,
+every area searched, and the workers took the CPU that the simulator lacked.
+
+| Seed 7301 | Wait | Gateway thread waits | Skipped flushes | p50 / p99, ms | Worker cores | Worst version's missing values |
+|---|---|---|---|---|---|---|
+| Equal priority | 18 | | | 1,242 / never | 4.9 | 32% |
+| Equal priority | 74 | 20% | 450,000 | 2,493 / never | 5.5 | 42% |
+| Gateways at niceness -10 | 13 | 6% | 0 | 698 / 1,103 | 3.6 | 0.8% |
+
+Real gateways have their own processors, so a gateway process now raises its priority while it sends. The traffic is the same. **This gain is
+not the product's**, so comparisons give it to both releases. Lowering the servers' priority instead would need no privilege, but would
+starve the clusters of tests that run beside other work.
+
+Gateways that really are 3.4 s late still lose values. The extra lag stays limited to 1.5 s, since a wrong position must not show for 5 s.
+
+## 3. The deadline took a slow machine for a failed worker
+
+An attempt was abandoned after four times the median duration, and the worker at the end of the chain of waits lost its areas. Its neighbours
+started them cold, so the next attempt was slower, and only finished attempts entered the median. With a wait of 540 s that happened 10 times
+in 45 s: 23 versions, no version for 15.7 s, and 29 violations.
+
+Heartbeats now count a worker's steps, and say whether it is busy. A late attempt continues while a worker advances or over half are busy, and
+the last worker then gets as long again as the others needed. A stuck worker or a lost message stops all the others within one attempt, so the
+simulated failovers still take under 1 s. The timeout also covers twice the longest of the last four attempts. No worker lost its areas for
+lateness in the 12 storms since, the worst of which had a wait of 177 s. The 540 s were not repeated.
+
+- A longer fixed timeout would have slowed every failover.
+- A fixed allowance after the last step failed in the simulation when all workers took 4 to 6 s: their spread was longer than it.
+
+## 4. Overdue searches withhold values
+
+Searches get the workers' idle time. One that has not ended by the next of such slow versions is overdue, and its area withholds the
+surroundings of steps (`not_converged`). `storm_core_limit.toml` confines the servers to 12 cores from 10 to 25 s:
+
+| Seed 7301, no violation in any | Wait | Attempt in the limit, s | Worst version's missing values | Coverage | Recovery, s |
+|---|---|---|---|---|---|
+| With 3 | 9 | 0.6 to 1.0 | 2.2% | | none by 15 |
+| With 2 and 3 | 10 | 0.8 to 1.3 | 4.6% | | 12 |
+| Also history and what-ifs at `SCHED_IDLE`; not kept | 177 | 0.5 to 0.6 | 0.8% | | none by 15 |
+| With 2, 3 and a cheaper test of steady breakers | 53 | 1.0 to 1.3 | 7.9% | | 12 |
+| Also a pause that grows with the attempts | 69 | 0.9 to 1.1 | 7.6% | 96.4% | none by 15 |
+
+- **The recovery misses its 10 s.** Attempts fall from 1.0 to about 0.55 s within 5 s, but took 0.35 s before the limit. The storm without a limit
+  also slows as it goes on (seed 7302: 0.28 s at 5 s, 0.55 s at 30 s), with workers waiting for a core 30% of the time. The first three rows compare
+  with the first 10 s, and the others with the 5 s before the limit.
+- **The pause** between attempts was 50 ms while searches are behind, in which a starved worker finishes none. It now grows by half of an attempt's
+  excess over 0.4 s. The mean share of `not_converged` flows from 9 to 30 s went from 3.9 to 2.6%, which one run each does not establish.
+- **`SCHED_IDLE`** halved the attempts in the limit, but history queries then timed out (p95 4 to 10 s otherwise). It shows where the next gain is:
+  niceness alone lets background work take over 2 cores.
+- **Deleting the rule for overdue searches** raised `field_pegase` from 71 to 96% coverage in a replay, but exposed a wrong breaker for 11 s and a false value
+  for 8.5 s. It was left. Keeping it for positions alone was not tried.
+- The test of steady breakers skips `void_doubted_reports` for ends that nothing can doubt. It saved 5 of a worker's 80 ms per attempt on 0.4.0.
+
+## Against 0.4.0
+
