@@ -109,3 +109,21 @@ Clean case9241pegase keeps 77% within one sigma, from its active flows (83%); a 
 
 In 4 of 304 random instances the lag term alone took sigmas past the coverage limit: it had counted the jumps of a changing explanation as volatility. It is now
 capped at 4 sensor sigmas. With that and later changes to the search, seed 3 of ACTIVSg10k has 98.95% within 3 sigma and 79% within one.
+
+## Clean data under slow timing (a miss)
+
+Instances without a fault have 79% of their values within one sigma, where at most 76% are promised. 96 of them, from seed 600000, in percent within 1 sigma and beyond 3:
+
+| Timing | WLS | With the lag term | With the search's doubts | With the [final checks](final-checks.md) | That, without the gain on the mean age |
+|---|---|---|---|---|---|
+| Prompt | 69; 0.8 | 72; 0.3 | 72; 0.3 | 72; 0.3 | 72; 0.3 |
+| Spread | 67; 2.0 | 72; 0.5 | 73; 0.4 | 73; 0.4 | 73; 0.4 |
+| Slow flushes | 67; 2.9 | 77; 1.1 | 80; 0.9 | 81; 0.8 | 79; 0.9 |
+| Scans | 69; 2.4 | 76; 1.0 | 82; 0.7 | 82; 0.7 | 80; 0.9 |
+| Deadbands | 77; 0.9 | 82; 0.6 | 82; 0.6 | 82; 0.6 | 82; 0.6 |
+| Mixed | 69; 1.7 | 78; 0.8 | 83; 0.6 | 83; 0.6 | 82; 0.7 |
+| All | 70; 1.8 | 76; 0.7 | 79; 0.6 | 79; 0.6 | 78; 0.6 |
+
+A replay of `normal.toml` has 72.4% and 0.53%. So the target holds for prompt telemetry, and the final checks hardly matter. Under slow timing the errors have long tails:
+the variants that reach 76% are at or over the limit of 1% beyond 3 sigma, and lack the terms that keep load steps between scans from being false values. With deadbands,
+the required term for the deadband exceeds 76% by itself. Nothing was changed.

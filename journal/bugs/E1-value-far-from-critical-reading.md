@@ -29,3 +29,5 @@ With five sigmas, the first left the false value for 1.6 s.
 
 Alone, the second passes seeds 5 and 6, but [adds false values elsewhere](E6-unreported-events-under-slow-scans.md#each-attempt-alone).
 Restricted to absent steps that an already fitted event cancels, it leaves the false value for 3.2 s.
+
+**Since 0.5.0,** see the [final checks](../final-checks.md). Their tests replace the expected failures that are named here, except those of E1 and of coverage.

@@ -35,3 +35,5 @@ nothing, whereas the excerpt's search ended. Of its 32 s, 22 s tested taps. Left
 the smaller result if the larger one fails.
 
 **Test.** tests/known_bugs/test_strict_checks.py, `test_past_flows_after_a_trip_are_within_six_sigma`, expected to fail.
+
+**Since 0.5.0,** see the [final checks](../final-checks.md). Their tests replace the expected failures that are named here, except those of E1 and of coverage.

@@ -15,3 +15,5 @@ noise, so the reading had no step, and no protection level covered its error. A 
 strongest noise of such a voltage at an estimated tap (`explanations/protection.py`). The seed has no false value, at the same coverage.
 
 **Tests.** `tests/estimation/test_staggered_scans.py`. `tests/known_bugs/test_field_faults.py` shows the lost coverage.
+
+**Since 0.5.0,** see the [final checks](../final-checks.md). Their tests replace the expected failures that are named here, except those of E1 and of coverage.

@@ -23,3 +23,5 @@ all 1,200 noise-free readings of the true state, angles included, within 0.1 sig
 exempt, because the checker finds other readings nearby that contradict, while loads ramp. The angle readings were wrongly thought to show the trip.
 
 **Still open.** In 350124 a gateway inverts its statuses during a blackout, where no flow can refute them. No fix was tried.
+
+**Since 0.5.0,** see the [final checks](../final-checks.md). Their tests replace the expected failures that are named here, except those of E1 and of coverage.

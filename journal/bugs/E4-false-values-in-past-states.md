@@ -26,3 +26,5 @@ unknown flows rose from 0.076 to 0.078, and the CPU time from 0.11 to 0.16 s for
 reports zeros, which are true, and open breakers, which are not. The versions believe some of those reports for at least 5 s, and past states up
 to 2.70 s do not have them, so neither later versions nor earlier frames refute them. No reading tells them from openings after the blackout.
 Estimating the whole grid [after every change](E14-late-readings-beyond-budget.md) left the same 3 errors in 1,060 past states of 265 instances.
+
+**Since 0.5.0,** see the [final checks](../final-checks.md). Their tests replace the expected failures that are named here, except those of E1 and of coverage.

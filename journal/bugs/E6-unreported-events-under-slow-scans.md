@@ -54,3 +54,5 @@ In 200916 and 201563 a load has stepped over 5 s ago, and its meter has not been
 No fix exists for the general case. Let every sensor that a load moves be scanned at 0 s and 10 s. In one state the load is constant; in the other it is
 20 MW higher from 1 s to 9 s. All readings are equal, for ever, but the true values of the 5 s before 8 s differ by 20 MW. That holds for past states too.
 Only withholding or widening every reading over 5 s old would be right in both.
+
+**Since 0.5.0,** see the [final checks](../final-checks.md). Their tests replace the expected failures that are named here, except those of E1 and of coverage.

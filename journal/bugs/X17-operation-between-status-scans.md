@@ -34,3 +34,5 @@ readings already have a sigma of 39% of their shift: the fresh scan and the unch
 Of 100 sequences from seed 414000, one had a false value before and none after; breakers were unknown 1% more often.
 
 **Open.** The trip and reclosing between two scans (`tests/known_bugs/test_correct_telemetry.py`). The capacitor has no test case, and was not worked on.
+
+**Since 0.5.0,** see the [final checks](../final-checks.md). Their tests replace the expected failures that are named here, except those of E1 and of coverage.

@@ -21,3 +21,4 @@ it lay between a live bus and a voltage of 0 for over 5 s, or [until both were r
 Checkpoints store that. At a tie, the other area's voltage counts as whichever makes the conflict.
 
 **Open** (`tests/known_bugs/test_events_after_openings.py`). The doubt about an unmetered tie ends if the supply is lost within 5 s of the trip.
+**Fixed in 0.5.0** by the [status latch](../final-checks.md), which replaces that timer.
