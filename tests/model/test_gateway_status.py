@@ -31,3 +31,10 @@ def test_statuses_count_from_the_flush_that_is_missed(interval_s, is_declared):
     assert (np.diff(statuses.astype(int)) >= 0).all()
     first_times_s = [times_s[statuses == status][0] - 10 for status in list(GatewayStatus)[1:]]
     assert first_times_s == pytest.approx([interval_s + 0.35, interval_s + 1, 5], abs=0.11)
+
+
+def test_a_stall_of_the_caller_does_not_count_as_a_flush_interval():
+    monitor = GatewayMonitor(np.array([np.nan]))
+    for time_us in [*range(0, 5_000_000, 100_000), 6_500_000, 6_600_000]:
+        monitor.update_status(START_US + time_us, np.array([0]))
+    assert monitor.interval_us.tolist() == [100_000]

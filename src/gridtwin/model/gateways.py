@@ -58,12 +58,17 @@ _classify_gateway = compile_leaf_kernel(classify_gateway)
 
 @compile_leaf_kernel
 def _update_cadences(
-    cadences: RecordArray, age_us: RecordArray, time_us: int, interval_us: Int64Array, status: ByteArray
+    cadences: RecordArray,
+    age_us: RecordArray,
+    time_us: int,
+    is_stalled: bool,
+    interval_us: Int64Array,
+    status: ByteArray,
 ) -> None:
     for index in range(len(cadences)):
         cadence, until_us = cadences[index], time_us - age_us[index]
         advance_us, cadence["reported_until_us"] = until_us - cadence["reported_until_us"], until_us
-        if 0 < advance_us <= LEARNING_WINDOW_US and age_us[index] <= MAX_READING_AGE_US:
+        if not is_stalled and 0 < advance_us <= LEARNING_WINDOW_US and age_us[index] <= MAX_READING_AGE_US:
             cadence["max_advance_us"] = max(cadence["max_advance_us"], advance_us)
             cadence["window_us"] += advance_us
             if cadence["window_us"] > LEARNING_WINDOW_US:
@@ -81,6 +86,7 @@ class GatewayMonitor:
         self._cadences = np.zeros(len(declared_interval_s), _CADENCE_DTYPE)
         self._cadences["declared_interval_us"] = np.nan_to_num(declared_interval_s) * 1e6
         self._cadences["previous_max_advance_us"] = MAX_UNDECLARED_INTERVAL_US
+        self._time_us = self._elapsed_us = 0
         self.interval_us: Int64Array = np.zeros(len(declared_interval_s), np.int64)
         self.status: ByteArray = np.full(len(declared_interval_s), GatewayStatus.EXPIRED, np.uint8)
 
@@ -90,4 +96,8 @@ class GatewayMonitor:
 
     def update_status(self, time_us: int, age_us: RecordArray) -> None:
         """`age_us` is, for each gateway, `time_us` minus the event time up to which it has reported."""
-        _update_cadences(self._cadences, np.array(age_us, np.int32), time_us, self.interval_us, self.status)
+        elapsed_us = time_us - self._time_us if self._time_us else 0
+        # The advance across a stall of the caller, as in a failover, spans several flushes.
+        is_stalled = elapsed_us > max(DELIVERY_ALLOWANCE_US, 2 * self._elapsed_us)
+        self._time_us, self._elapsed_us = time_us, elapsed_us
+        _update_cadences(self._cadences, np.array(age_us, np.int32), time_us, is_stalled, self.interval_us, self.status)
