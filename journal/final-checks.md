@@ -57,7 +57,7 @@ A value is false only if it was not true in the last 5 s, so a younger reading v
 held-out networks, and were looked at in detail; only the unused ones say anything about other cases.
 
 **Checkpoints.** Storing every cell with a widened sigma took 0.43 MB for each version of `normal.toml`, and 1.2 MB in a storm. Only the doubts over 5 MW
-or 0.01 pu are stored now, STORM_BYTES. The version's state stands in for the rest. Its widened sigmas also enter the new worker's lag term, so they
+or 0.01 pu are stored now, a median of 37 kB in the storm. The version's state stands in for the rest. Its widened sigmas also enter the new worker's lag term, so they
 decay over seconds instead of ending with the next reading. The new data are sections after the content of format 1, not a format 2, because workers
 are upgraded before history nodes, and those of 0.4.0 refuse another format.
 
@@ -86,8 +86,9 @@ This deleted `_track_voltage_conflict`, two fields of a branch end and their enc
 estimator accepts it.
 
 **Flush intervals (N204).** A checkpoint has the measured intervals over 350 ms, so a storm stores none. A gateway without a record counts as prompt until its
-next flush, which can only withhold. That also covers a checkpoint of 0.4.0 and a gateway that changes its area. The measured interval still includes any gap
-between two attempts, so for about 5 s after a stall, a silent gateway is withheld up to 2 s later. The limit of 5 s holds regardless.
+next flush, which can only withhold. That also covers a checkpoint of 0.4.0 and a gateway that changes its area. On a real cluster, the reproduction with a worker's
+failover still failed twice, but before the failover. The advance across a stall of the estimator counts as a flush interval, and the start has such stalls.
+With that advance ignored, both variants held in one run. Under attempts that are steadily slow, the interval still grows with them, as before.
 
 ## What nothing checks (`unchecked.py`)
 
@@ -101,10 +102,29 @@ An energization had no field for flags. They and the age travel in the upper byt
 
 ## Cost
 
-All checks together take STORM_CPU of an attempt, on a busy machine. That is no less than the prototype of the sigmas alone, with four checks instead of one.
+All checks together take 37 of 665 ms, or 5.6%, of an attempt in a replay of the storm, on a busy machine. That is no less than the prototype of the sigmas alone, with four checks instead of one.
 Six passes over the same cells remain, each with a call from Python; fusing them with `labels.py` is the next gain.
 
-RESULTS
+## Results
+
+The 2,000 instances from 460000. The last column also has other fixes of the same release, such as that for exact zeros.
+
+| | 0.4.0 | Label rules and the first kernel | All checks |
+|---|---|---|---|
+| Instances with a wrong answer | 32 | 26 | 18, all among those 32 |
+| Instances with any false value | | 165 | 142 |
+| Coverage of all values; mean of the instances, % | | 98.12; 97.61 | 97.90; 97.35 |
+
+Of the twelve seeds whose cause is time or history, 460593 remains, and so does E1's 300050. Each has a false value for 1.2 s:
+
+- In 460593 a tap moves with a stuck sensor just before an outage. When the gateways return, a flow's own reading is 10 s old, and the search places the change elsewhere.
+- In 300050 the estimator starts after a load step of 38%, and puts it at the neighbouring bus. The right bus's old reading fits, and 6 sigmas cover only 30%.
+
+Neither is undecidable. A rule for each would be a special case, and withholding every old reading near an earlier doubt would cost the coverage that is left.
+
+Two faults had been seen once each. Eight past states of a replayed `field_pegase` (seed 7411) did not repeat an injection of 0 for -46 MW, but three had other errors:
+a true opening that appears too early, probably by its gateway's clock; the `open` statuses of a restarted gateway, which were `critical`; and, without any
+version as a base, four values, of which one was 8 MW off. A gateway with all powers reversed on ACTIVSg2000 gave a false Q for 1.15 s in 1 of 8 instances.
 
 ## Changed tests
 
@@ -116,4 +136,5 @@ RESULTS
 | The expected failures of E3 (330072) and E4 (17) | Replaced in `test_undecidable_faults.py`: every wrong position must be `critical` | Undecidable |
 | The expected failure of E8, which changed the checker | Replaced there by a chain whose twin fits, and whose flow must be `critical` | Undecidable |
 | Those of X17, X57, E6, E14 and E16's false value | Became tests, with the same inputs and assertions or stricter ones | |
+| `test_commands_print_labelled_answers` | Expects `open (observed, critical)` | Nothing checks one end of a line that is open at both |
 | Those of H10, S27 and E19 | Strict | They are deterministic |
