@@ -111,7 +111,7 @@ The 2,000 instances from 460000. The last column also has other fixes of the sam
 
 | | 0.4.0 | Label rules and the first kernel | All checks |
 |---|---|---|---|
-| Instances with a wrong answer | 32 | 26 | 18, all among those 32 |
+| Instances with a wrong answer | 32 | 27 | 18, all among those 32 |
 | Instances with any false value | | 165 | 142 |
 | Coverage of all values; mean of the instances, % | | 98.12; 97.61 | 97.90; 97.35 |
 
