@@ -13,7 +13,15 @@ from playwright.sync_api import expect
 from gridtwin.api.routes.console import STATIC_DIRECTORY
 from gridtwin.model.sensors import SensorKind
 from gridtwin.runtime.profile import load_profile
-from tests.console.field import MARKUP_NAME, TRIGGER_NAME, WEAK_NAME, find_branch, find_radial_branch
+from tests.console.field import (
+    MARKUP_NAME,
+    TRIGGER_NAME,
+    WEAK_NAME,
+    ZERO_OFFSET,
+    compute_sensor_values,
+    find_branch,
+    find_radial_branch,
+)
 from tests.console.pages import (
     capture_map,
     click_button,
@@ -151,6 +159,20 @@ def test_search_map_and_diagram_tell_known_from_de_energized_and_unknown(page, f
     expect(voltage_row).to_have_text("Voltage?unknown")
     expect(inspector).not_to_contain_text("DE-ENERGIZED")
     expect(diagram.get_by_role("button", name="breaker UNKNOWN").first).to_be_visible()
+
+
+def test_bus_that_only_exact_zeros_show_dead_is_reported_dead_and_may_be_energized(page, field, system):
+    branch, bus = find_radial_branch(system)
+    inspector = select_element(page, f"bus {system.grid.buses.id[bus]}")
+    expect(inspector).to_contain_text("ENERGIZED")
+    values = compute_sensor_values(system, np.arange(len(system.grid.branches)) != branch)
+    field.forced_values = {index: 0.0 for index, value in enumerate(values) if value == ZERO_OFFSET}
+    field.open_branches([branch])
+    expect(inspector).to_contain_text(re.compile("MAY BE ENERGIZED.*Reported dead"))
+    expect(inspector).not_to_contain_text("DE-ENERGIZED")
+    field.forced_values = {}
+    expect(inspector).to_contain_text("DE-ENERGIZED")
+    expect(inspector).not_to_contain_text("Reported dead")
 
 
 def test_breaker_check_shows_its_evidence_and_a_conflict_with_the_flows(page, field, system):
