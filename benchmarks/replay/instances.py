@@ -76,6 +76,11 @@ class Result:
         return failures + ["coverage"] * (self.coverage < MIN_COVERAGE) + ["exception"] * bool(self.exception)
 
 
+def list_past_times(instance):
+    random = create_generator(instance.seed, "past states")
+    return [instance.fault_times_us[0] + round(1e6 * random.uniform(*delays_s)) for delays_s in PAST_STATE_DELAYS_S]
+
+
 async def replay_instance(instance, options, inspect=None):
     """Return the instance's Result, and the non-exempt errors of its versions.
 
@@ -97,9 +102,7 @@ async def replay_instance(instance, options, inspect=None):
     errors = monitor.finish(findings)
     if count := pipeline.workers.unfounded_count:
         state_findings.add_violation("P5", f"the final check has withheld {count} unfounded labels", count)
-    random = create_generator(instance.seed, "past states")
-    for delays_s in PAST_STATE_DELAYS_S:
-        time_us = instance.fault_times_us[0] + round(1e6 * random.uniform(*delays_s))
+    for time_us in list_past_times(instance):
         check_past_state(simulation, pipeline.compute_past_state(time_us), time_us, simulation.end_us, findings)
     evaluation = SampleEvaluation(simulation, sample)
     evaluation.measure(findings)
@@ -192,24 +195,35 @@ def print_result(result):
     )
 
 
+def split_names(text):
+    return NETWORKS.get(text) or text.split(",")
+
+
+def split_counts(text):
+    return [int(part) for part in text.split(",")]
+
+
+def add_space_arguments(parser):
+    for name in ("faults", "networks", "timings"):
+        parser.add_argument(f"--{name}", type=split_names, help="separated by commas")
+    for name in ("fault-counts", "sensor-densities", "area-counts"):
+        parser.add_argument(f"--{name}", type=split_counts, help="separated by commas")
+    parser.add_argument("--observation-s", type=float, help="from the last fault to the end; 30 shows lasting errors")
+
+
+def create_space(arguments):
+    choices = {name: value for name, value in vars(arguments).items() if name in InstanceSpace.__dataclass_fields__}
+    return InstanceSpace(**{name: value for name, value in choices.items() if value})
+
+
 def parse_arguments():
-    def split_names(text):
-        return NETWORKS.get(text) or text.split(",")
-
-    def split_counts(text):
-        return [int(part) for part in text.split(",")]
-
     epilog = f"faults: {' '.join(FAULTS)}\n\ntimings: {' '.join(TIMINGS)}\n\nnetworks: {NETWORKS}"
     parser = argparse.ArgumentParser(description=__doc__, epilog=epilog, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--count", type=int, default=4 * len(FAULTS))
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--seeds", type=split_counts, help="separated by commas; they replace the range")
     parser.add_argument("--jobs", type=int, default=3)
-    for name in ("faults", "networks", "timings"):
-        parser.add_argument(f"--{name}", type=split_names, help="separated by commas")
-    for name in ("fault-counts", "sensor-densities", "area-counts"):
-        parser.add_argument(f"--{name}", type=split_counts, help="separated by commas")
-    parser.add_argument("--observation-s", type=float, help="from the last fault to the end; 30 shows lasting errors")
+    add_space_arguments(parser)
     parser.add_argument("--interval-ms", type=float, default=100.0, help="between versions")
     parser.add_argument("--worker-count", type=int, default=1)
     parser.add_argument("--list", action="store_true", help="describe each instance that fails")
@@ -220,8 +234,7 @@ def parse_arguments():
 
 def main():
     arguments = parse_arguments()
-    choices = {name: value for name, value in vars(arguments).items() if name in InstanceSpace.__dataclass_fields__}
-    space = InstanceSpace(**{name: value for name, value in choices.items() if value})
+    space = create_space(arguments)
     options = PipelineOptions(arguments.interval_ms, worker_count=arguments.worker_count, keeps_entries=True)
     if arguments.show is not None:
         instance, samples = create_instance(arguments.show, START_US, space), []

@@ -123,10 +123,10 @@ def describe_error(field: Field, name: str, error: np.void) -> str:
     return f"{subject} has {kind.name.lower()} {values}, with sigma {error['sigma']:.2g}"
 
 
-def _check_durations(
+def check_durations(
     field: Field, name: str, times_us: Int64Array, tables: Sequence[RecordArray], findings: Findings
-) -> None:
-    """An error lasts from the receipt of its first version to that of the first version without it."""
+) -> set[int]:
+    """Return the indices whose errors last too long, from their first version's receipt to that of a right one."""
     previous, start_us, longest_us = np.zeros(0, ERROR_DTYPE), np.zeros(0, np.int64), 0
     violating, evidence = set[int](), ""
     for errors, time_us, next_time_us in zip(tables, times_us, [*times_us[1:], times_us[-1]], strict=True):
@@ -141,6 +141,7 @@ def _check_durations(
     findings.add_maximum(f"{name}_max_s", longest_us / 1e6)
     if violating:
         findings.add_violation("P5", evidence, len(violating))
+    return violating
 
 
 def check_versions(
@@ -170,7 +171,7 @@ def check_versions(
                 findings.add_sum(f"exempt_{name}_count", mask.sum())
     times_us = np.array([version.received_at_us for version in remaining])
     for table, name in enumerate(MAX_DURATIONS_S if remaining else ()):
-        _check_durations(field, name, times_us, [version.tables[table] for version in remaining], findings)
+        check_durations(field, name, times_us, [version.tables[table] for version in remaining], findings)
     return remaining
 
 
@@ -194,19 +195,25 @@ class ErrorMonitor:
         return check_versions(self._field, self.versions, findings)
 
 
-def check_past_state(field: Field, state: State, time_us: int, delivered_by_us: int, findings: Findings) -> None:
-    """A past state is stored for ever, so it may have no false value, nor a position or energization that never was."""
+def check_past_state(
+    field: Field, state: State, time_us: int, delivered_by_us: int, findings: Findings
+) -> list[RecordArray]:
+    """Return the non-exempt errors of each table.
+
+    A past state is stored for ever, so it may have no false value, nor a position or energization that never was.
+    """
     findings.mark_checked("P5")
     finder = ErrorFinder(field)
     errors = finder.find_errors(state, time_us, delivered_by_us)
     masks = finder.find_never_true(errors)
     findings.add_sum("checked_past_state_count", 1)
     exemptions = find_exemptions(field, [errors])[0] if any(mask.any() for mask in masks) else masks
-    for name, table, is_error, is_exempt in zip(MAX_DURATIONS_S, errors.tables, masks, exemptions, strict=True):
-        remaining = table[is_error & ~is_exempt]
+    tables = [table[mask & ~is_exempt] for table, mask, is_exempt in zip(errors.tables, masks, exemptions, strict=True)]
+    for name, remaining in zip(MAX_DURATIONS_S, tables, strict=True):
         findings.add_sum(f"past_{name}_count", len(remaining))
         if len(remaining):
             evidence = (
                 f"in the past state at {format_offset(field, time_us)}, {describe_error(field, name, remaining[0])}"
             )
             findings.add_violation("P5", evidence, len(remaining))
+    return tables

@@ -1,0 +1,34 @@
+"""Undecidable instances have a twin without any fault. `test_undecidable_faults.py` tests their protection."""
+
+import numpy as np
+import pytest
+
+from benchmarks.replay.pipeline import START_US
+from benchmarks.replay.twins import MAX_MISFIT_SIGMAS, fit_twin_state, judge_instance
+from gridtwin.simulator.instances import NETWORKS, InstanceSpace, create_instance
+from gridtwin.verification.records import ERROR_DTYPE
+
+SPACE = InstanceSpace(networks=NETWORKS["held_out"])
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(330072, id="one of two unmetered parallel lines trips with stuck statuses"),
+        pytest.param(201254, id="a frozen gateway hides a trip that moves no other reading"),
+        pytest.param(460222, id="stuck statuses in a blackout"),
+        pytest.param(460362, id="a gateway's inverted statuses in a blackout"),
+        pytest.param(461578, id="an inverted status in a blackout"),
+        pytest.param(461086, id="a wrong reactance that no loop checks"),
+    ],
+)
+async def test_every_wrong_answer_is_right_in_a_twin_without_a_fault(seed):
+    verdict = await judge_instance(create_instance(seed, START_US, SPACE))
+    assert verdict.is_undecidable, verdict
+
+
+@pytest.mark.parametrize("seed", [pytest.param(461589, id="frozen gateway"), pytest.param(460877, id="wrong lines")])
+def test_a_fault_that_the_readings_show_has_no_twin(seed):
+    simulation = create_instance(seed, START_US, SPACE).simulation
+    twin = fit_twin_state(simulation, len(simulation.flow_times_us) - 1, np.zeros(0, ERROR_DTYPE))
+    assert MAX_MISFIT_SIGMAS < twin.misfit_sigmas < np.inf
