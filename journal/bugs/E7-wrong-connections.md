@@ -1,5 +1,7 @@
 # E7: wrong connections in the model fit as other faults (partly fixed)
 
+[Gateway disputes](../gateway-disputes.md) continues this note.
+
 **Found by** `python -m benchmarks.outside`: `wrong_connection` 14, 102, 112, 114; `busbar_split` 111; `capacitor_bypass` 12, 102, 109.
 
 | Mechanism | Cases | State |

@@ -44,6 +44,30 @@ async def test_a_gateway_that_has_not_shown_a_change_is_distrusted_until_it_show
     assert_no_wrong_answers(await replay_seed(seed, ANY_FAULTS))
 
 
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(360006, id="the meters that show the trip would be blamed"),
+        pytest.param(420006, id="the status that shows the trip would be blamed"),
+    ],
+)
+async def test_priors_do_not_decide_a_dispute_between_two_gateways(seed):
+    assert_no_wrong_answers(await replay_seed(seed, FROZEN_GATEWAY))
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(460679, id="the gateway that shows the trip is cheaper to discard"),
+        pytest.param(461022, id="its voltages are the only live ones in a blackout"),
+        pytest.param(461589, id="the far status is stuck too"),
+        pytest.param(461839, id="the misfit is small, and no reading has stepped"),
+    ],
+)
+async def test_a_disputed_gateway_gives_no_wrong_answer(seed):
+    assert_no_wrong_answers(await replay_seed(seed, ANY_FAULTS))
+
+
 async def test_the_last_live_readings_before_a_dead_bus_may_be_frozen():
     assert_no_wrong_answers(await replay_seed(360002, FROZEN_GATEWAY))
 
@@ -52,6 +76,10 @@ async def test_the_last_live_readings_before_a_dead_bus_may_be_frozen():
 async def test_a_gateway_is_distrusted_if_only_another_area_finds_its_freeze(worker_count):
     space = InstanceSpace(fault_counts=[1], networks=["synthetic120"])
     assert_no_wrong_answers(await replay_seed(6, space, worker_count))
+
+
+async def test_two_gateways_that_contradict_each_other_without_a_step_give_no_wrong_answer():
+    assert_no_wrong_answers(await replay_seed(5, InstanceSpace(fault_counts=[1], networks=["synthetic120"])))
 
 
 async def test_an_opening_that_would_leave_live_readings_without_a_source_is_not_believed():

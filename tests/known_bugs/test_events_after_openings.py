@@ -7,7 +7,7 @@ from tests.estimation.test_reported_outages import create_deadband_timeline
 from tests.estimation.timeline import END_BUSES, LOADS
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="X58: a load transfer is taken for a hidden opening")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="X58: a load transfer is taken for a hidden opening")
 def test_load_transfer_before_its_status_scan_leaves_the_closed_branch_observed():
     end_buses, loads = [*END_BUSES.values(), (5, 11), (11, 12), (12, 10)], LOADS | {11: (12, 3), 12: (22, 6)}
     timeline = create_deadband_timeline(end_buses, loads, {}, (4, 8, 10, 12), "periodic,1")

@@ -1,19 +1,15 @@
-"""Open bugs of the estimator under field faults. Each is in docs/known-issues.md.
-
-A replay depends only on its seed, but rounding that differs between processors can change a search's course. So no
-expectation is strict.
-"""
+"""Open bugs of the estimator under field faults. Each is in docs/known-issues.md."""
 
 import pytest
 
 from tests.estimation.sensor_plans import create_plan_case
 from tests.estimation.support import get_coverage
-from tests.estimation.test_sigma_coverage import measure_three_sigma_fraction, replay_outside_fault
+from tests.estimation.test_sigma_coverage import measure_three_sigma_fraction
 from tests.support.instances import replay_seed
 
 
 def mark_open_bug(reason):
-    return pytest.mark.xfail(raises=AssertionError, strict=False, reason=reason)
+    return pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason)
 
 
 def create_case(reason, *values):
@@ -24,27 +20,12 @@ def create_case(reason, *values):
     ("seed", "failure"),
     [
         create_case("E1: a false value lasts over 1 s in some random instances", 300050, "false_value"),
-        create_case("E2: a gateway that freezes with its noise hides a trip", 201254, "wrong_breaker"),
         create_case("E11: values that the readings determine are withheld", 200023, "coverage"),
     ],
 )
 async def test_a_random_instance_keeps_the_promises(seed, failure):
     result = await replay_seed(seed)
     assert failure not in result.list_failures(), result.examples
-
-
-@mark_open_bug("E2: the sensors or the status that show a trip are blamed instead of the frozen gateway")
-@pytest.mark.parametrize("seed", [360006, 420006])
-async def test_a_trip_that_only_neighbours_show_gives_no_wrong_breaker(seed):
-    result = await replay_seed(seed, faults=["frozen_with_noise"], fault_counts=[1])
-    assert "wrong_breaker" not in result.list_failures(), result.examples
-
-
-@mark_open_bug("E7: wrong connections fit as one bad meter, or as a failed gateway")
-@pytest.mark.parametrize(("fault", "seed"), [("wrong_connection", 305), ("busbar_split", 209)])
-async def test_wrong_connections_give_no_false_value(fault, seed):
-    result = await replay_outside_fault(fault, seed)
-    assert "false_value" not in result.list_failures(), result.examples
 
 
 @mark_open_bug("E12: one relaxed branch makes all flows depend on losses, so that they are withheld")

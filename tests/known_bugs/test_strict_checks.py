@@ -23,8 +23,7 @@ from tests.estimation.test_unreported_trips import ANY_FAULTS, assert_no_wrong_a
 
 
 def expect_failure(reason):
-    """Not strict, because rounding that differs between processors can change a search's course."""
-    return pytest.mark.xfail(raises=AssertionError, strict=False, reason=reason)
+    return pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason)
 
 
 @pytest.fixture(scope="module")
@@ -49,7 +48,7 @@ LOW_COVERAGE = expect_failure("E11: too many values around the fault are withhel
         pytest.param("capacitor_bypass", 0, marks=LOW_COVERAGE),
         pytest.param("capacitor_bypass", 102, marks=LOW_COVERAGE),
         pytest.param("crossed_bays", 8, marks=LOW_COVERAGE),
-        pytest.param("vt_ratio", 2, marks=LOW_COVERAGE),
+        ("vt_ratio", 2),
     ],
 )
 async def test_an_ambiguous_fault_keeps_the_coverage(fault, seed):
@@ -71,12 +70,12 @@ async def assert_instance_passes(seed, space):
     assert result.list_failures() == [], (result.faults, result.coverage, result.examples)
 
 
-@pytest.mark.parametrize("seed", [*range(27), pytest.param(27, marks=LOW_COVERAGE), *range(28, 38)])
+@pytest.mark.parametrize("seed", [pytest.param(seed, marks=[LOW_COVERAGE] * (seed in (5, 27))) for seed in range(38)])
 async def test_the_first_instance_of_each_fault_passes(seed):
     await assert_instance_passes(seed, InstanceSpace(fault_counts=[1], networks=["synthetic120"]))
 
 
-@expect_failure("E2: beside a frozen gateway and a restoration, a dead bus has 0.97 pu for 2.7 s")
+@expect_failure("E2: beside a frozen gateway and a restoration, a dead bus has 0.97 pu for 2.3 s")
 async def test_a_restoration_does_not_clear_a_frozen_gateway():
     assert_no_wrong_answers(await replay_seed(200114, ANY_FAULTS))
 
@@ -114,7 +113,6 @@ def test_faulty_sensors_after_a_switching_event_cost_no_coverage_in_the_first_ve
     assert get_coverage(estimate_frames(system, frames, case.as_of_us, estimator, is_live=True)) == 1
 
 
-@expect_failure("E11: the values around returning gateways are unknown until a deferred search has run")
 def test_the_coverage_returns_in_the_first_version_after_a_trip_between_silent_gateways(system):
     branch, gateway, estimator = 32, system.sensors.gateway_index, Estimator(system)
     before, case = create_case(system, 1, time_s=-2.0), create_case(system, open_ends=[(branch, 0), (branch, 1)])

@@ -117,6 +117,10 @@ MAX_CHANCE_REPEAT_SHARE = 0.1
 MIN_DISCORDANT_COUNT = 12
 MIN_DISCORDANT_SHARE = 0.2
 """Fitted: a gateway in which the vote excludes this many of the sensors has failed."""
+DISPUTE_SIGMAS = 8.0
+"""Fitted: a smaller misfit is more often noise or a step between two scans, so it starts a dispute later."""
+MIN_LONE_STEP_SIGMAS = 10.0
+"""Derived: in sigmas of one reading. Noise does not cause such a step, so it shows that its gateway is not frozen."""
 MIN_SHUNT_SIGMA_PU = 0.05
 """Fitted: one step of a small capacitor bank."""
 MODEL_SIGMAS = (0.0125, 0.025, 0.05, 0.1)

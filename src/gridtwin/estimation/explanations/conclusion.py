@@ -4,7 +4,7 @@ The conclusion grants every freedom that any plausible explanation needs. Whiche
 then unbiased, and the whole grid's solve derives from it which values remain determined, and how precisely.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -111,7 +111,7 @@ def conclude_search(
     hypotheses, region = search.hypotheses, search.scorer.region
     plausible, layout, source = search.list_plausible(), region.layout, region.own
     suspected, rivals = frozenset[Hypothesis]().union(*plausible), divide_rivals(search, plausible)
-    hidden = _find_hidden_faults(search, suspected) | frozen
+    hidden = _find_hidden_faults(search, suspected) | (frozen - search.best)
     transformations = yield from check_transformations(search, rivals.granted | hidden)
     shared = rivals.granted | hidden | transformations.unconfirmed
     suspected |= shared
@@ -132,10 +132,15 @@ def conclude_search(
     }
     for rows, shunt_variance in (hypotheses.get_effect(Hypothesis(Kind.SHUNT, bus)) for bus in shunts):
         assumptions.added_variances.flat[rows] = np.maximum(assumptions.added_variances.flat[rows], shunt_variance)
-    is_near = _count_hops(search, (h for h in disturbances if h.kind != Kind.MODEL)) <= parameters.HIDDEN_HOP_COUNT
+    is_near = (
+        search.hypotheses.count_hops(h for h in disturbances if h.kind != Kind.MODEL) <= parameters.HIDDEN_HOP_COUNT
+    )
     reports = _select_reports(search, shared, disturbances, obsolete, is_near)
     openings = find_openings(is_near)
     reports[openings] = UNREPORTED
+    # The trip that a frozen gateway has missed may have left the far status stuck too.
+    is_disputed = np.isin(hypotheses.branch_ends["gateway"], [item.subject for item in frozen])
+    reports[is_disputed[:, ::-1] & (reports == CLOSED)] = UNREPORTED
     analysis, positions = search.get_analysis(shared), np.zeros(region.branch_count, np.uint8)
     if analysis is None or not analysis.fit.is_converged or len(plausible) > 1 or not reports.all() or is_reversed:
         analysis, positions = yield from _resolve_positions(search, assumptions, reports)
@@ -166,7 +171,7 @@ def conclude_search(
         alternatives = [item | settings.hypotheses for item in [*plausible, *[hidden] * bool(hidden)]]
         findings = _list_findings(search, analysis, alternatives, corrections, shunt_corrections)
     protection_variances = yield from measure_protection_variances(search, analysis, is_near, connections.line_powers)
-    protection_variances += yield from measure_rival_variances(search, rivals)
+    protection_variances += connections.rival_variances + (yield from measure_rival_variances(search, rivals))
     has_missing_load = np.zeros(region.bus_count, np.bool_)
     has_missing_load[layout.constrained_buses[[item.subject for item in shared if item.kind == Kind.LOAD]]] = True
     has_missing_load[layout.constrained_buses] |= connections.is_balance_free[layout.constrained_buses]
@@ -229,12 +234,6 @@ def conclude_search(
         model_costs=score_model_levels(region, analysis),
         affected_areas=frozenset(np.unique(region.bus_area[is_affected]).tolist()),
     )
-
-
-def _count_hops(search: Search, hypotheses: Iterable[Hypothesis]) -> ByteArray:
-    """Return each bus's distance from the nearest of `hypotheses`."""
-    buses = np.concatenate([np.zeros(0, np.int64), *map(search.hypotheses.find_buses, hypotheses)])
-    return np.asarray(search.scorer.region.hop_counts[np.unique(buses)].min(axis=0, initial=99))
 
 
 def _select_reports(
@@ -301,7 +300,8 @@ def _find_required_branches(search: Search, shared: Explanation, analysis: Analy
 def _find_hidden_faults(search: Search, shared: Explanation) -> Explanation:
     """Return the lasting faults that were established earlier, and whose evidence is now in doubt itself.
 
-    A gateway that has reported past a change without showing it is frozen until it shows one.
+    That evidence is at a failed gateway, precedes a change or is in a burst of noise. A gateway that has reported past
+    a change without showing it is frozen until it shows one.
     """
     dropped = [
         item
@@ -311,7 +311,11 @@ def _find_hidden_faults(search: Search, shared: Explanation) -> Explanation:
     ]
     if not dropped:
         return frozenset()
-    hop_counts = _count_hops(search, (item for item in shared if item.kind in (Kind.FAILED_GATEWAY, Kind.CHANGE)))
+    hop_counts = search.hypotheses.count_hops(
+        item for item in shared if item.kind in (Kind.FAILED_GATEWAY, Kind.CHANGE)
+    )
+    region, is_noisy = search.scorer.region, search.hypotheses.is_noisy.any(axis=1)
+    hop_counts = np.minimum(hop_counts, region.hop_counts[region.element_bus[is_noisy]].min(axis=0, initial=99))
     return frozenset(item for item in dropped if hop_counts[search.hypotheses.find_buses(item)].min() <= 1)
 
 
@@ -330,7 +334,7 @@ def _divide_variances(
     late = (
         item for item in search.best if item.kind == Kind.FAILED_GATEWAY and hypotheses.is_gateway_excused(item.subject)
     )
-    late_hop_counts = _count_hops(search, late)
+    late_hop_counts = search.hypotheses.count_hops(late)
     for hypothesis in shared:
         kind, subject, _ = hypothesis
         rows, variances = hypotheses.get_effect(hypothesis)

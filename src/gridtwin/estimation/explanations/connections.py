@@ -28,7 +28,7 @@ MAX_FAR_BUS_COUNT = 2
 
 @dataclass(frozen=True)
 class ConnectionDoubts:
-    """Each array has one item for each bus of the region."""
+    """Each array has one item for each bus of the region, unless noted."""
 
     is_misconnected: BoolArray
     is_balance_free: BoolArray
@@ -37,6 +37,8 @@ class ConnectionDoubts:
     """What a branch that the model lacks adds to the variance of the bus's injections."""
     line_powers: FloatArray
     """The power that such a branch may bring to the bus, as far as its balance permits."""
+    rival_variances: FloatArray
+    """For each reading element: what wrong connections add that fit as well, but are too improbable to withhold it."""
 
 
 class _Imbalances(NamedTuple):
@@ -51,7 +53,13 @@ class _Imbalances(NamedTuple):
 
 def find_connection_doubts(search: Search) -> Steps[ConnectionDoubts]:
     region, count = search.scorer.region, search.scorer.region.bus_count
-    doubts = ConnectionDoubts(np.zeros(count, np.bool_), np.zeros(count, np.bool_), np.zeros(count), np.zeros(count))
+    doubts = ConnectionDoubts(
+        np.zeros(count, np.bool_),
+        np.zeros(count, np.bool_),
+        np.zeros(count),
+        np.zeros(count),
+        np.zeros(search.hypotheses.gateways.shape),
+    )
     # A carried explanation also has the lasting faults of its rivals, which are alternatives and no coincidence.
     likeliest = min(search.costs, key=lambda item: (search.costs[item], len(item))) & search.best
     faults = [item for item in sorted(likeliest) if _may_be_symptom(search, item)]
@@ -70,6 +78,7 @@ def find_connection_doubts(search: Search) -> Steps[ConnectionDoubts]:
     far_costs = ((costs * is_local) @ (distances[:, imbalances.buses] == 0))[:, None] * (far_hop_counts > 0)
     far_costs *= far_hop_counts <= parameters.CONNECTION_HOP_COUNT
     rivals = _list_rivals(costs, distances, far_costs) + (yield from _list_gateway_rivals(search, faults, distances))
+    rivals += [(bus, distances[:, bus] == 0) for bus in _list_misplaced_ends(search, best, faults)]
     for bus, is_replaced in {(bus, mask.tobytes()): (bus, mask) for bus, mask in rivals}.values():
         others = search.best - set(compress(faults, is_replaced))
         analysis = analyze_explanation(search, others, [bus])
@@ -82,18 +91,32 @@ def find_connection_doubts(search: Search) -> Steps[ConnectionDoubts]:
         is_symptom &= far_costs[:, bus] > 0
         saving = costs @ is_replaced + far_costs[is_symptom, bus].max(initial=0.0)
         # As for a failed gateway, the freed rows pay for the redundancy that they remove.
-        cost = parameters.CONNECTION_COST + parameters.NOISE_GAIN * max(best.freedom - analysis.freedom, 0)
-        if cost + analysis.fit.squares < saving + best.fit.squares + parameters.MARGIN:
+        misfit = (
+            analysis.fit.squares - best.fit.squares + parameters.NOISE_GAIN * max(best.freedom - analysis.freedom, 0)
+        )
+        power = np.hypot(*np.concatenate([flows, imbalances.powers[is_symptom]]).T).max(initial=0.0)
+        if parameters.CONNECTION_COST + misfit < saving + parameters.MARGIN:
             doubts.is_misconnected[bus] = True
-            power = np.hypot(*np.concatenate([flows, imbalances.powers[is_symptom]]).T).max(initial=0.0)
             is_exposed = _get_balance_information(search, analysis) * power**2 < parameters.SENSOR_COST
             is_exposed &= region.hop_counts[bus] <= parameters.CONNECTION_HOP_COUNT
             is_exposed[far_buses] = True
             doubts.is_balance_free[is_exposed] = True
             powers[is_exposed] = np.maximum(powers[is_exposed], power)
+        elif misfit < parameters.MARGIN:
+            _cover_rival(search, best, analysis, power, doubts.rival_variances)
     powers = np.maximum(powers, _find_misplaced_flows(search, best, faults))
     doubts.injection_variances[:] = (powers / parameters.RIVAL_SIGMAS) ** 2
     return doubts
+
+
+def _cover_rival(search: Search, best: Analysis, rival: Analysis, power: float, variances: FloatArray) -> None:
+    """Raise the `variances` of the powers until they cover those of `rival`, which reverses at most `power`."""
+    powers = slice(search.scorer.region.bus_count, search.scorer.region.layout.current_start)
+    errors = np.abs(rival.residuals[powers] - best.residuals[powers])
+    errors += parameters.RIVAL_SIGMAS * np.sqrt(np.maximum(rival.variances[powers] - best.variances[powers], 0.0))
+    np.maximum(
+        variances[powers], (np.minimum(errors, 2 * power) / parameters.PROTECTION_SIGMAS) ** 2, out=variances[powers]
+    )
 
 
 def free_connections(search: Search, assumptions: Assumptions, buses: Int64Array) -> None:
@@ -242,6 +265,31 @@ def _find_misplaced_flows(search: Search, analysis: Analysis, faults: list[Hypot
         if is_matching[bus]:
             powers[is_matching] = np.maximum(powers[is_matching], np.hypot(*flow))
     return powers
+
+
+def _list_misplaced_ends(search: Search, analysis: Analysis, faults: list[Hypothesis]) -> list[int]:
+    """Return the buses at which a blamed meter is off by the flow of another branch, which may really end there."""
+    region, readings, buses = search.scorer.region, search.scorer.evidence.readings[:, 0], []
+    end_bus, first_flow = region.layout.end_bus, 2 * region.bus_count
+    flows, variances = (
+        np.abs(analysis.fit.point[region.bus_count :, 0]),
+        analysis.variances[first_flow:, 0][: len(end_bus)],
+    )
+    rows = (int(search.hypotheses.get_effect(item)[0][0]) for item in faults if item.kind <= Kind.METER)
+    for element in (
+        row // 2 for row in rows if row % 2 == 0 and region.bus_count <= row // 2 < region.layout.current_start
+    ):
+        bus, reading = int(region.element_bus[element]), readings[element]
+        error, variance = abs(analysis.residuals[element, 0]), analysis.variances[element, 0] + reading["variance"]
+        is_matching = _are_opposite(-error, variance, flows, variances) & (
+            flows**2 > parameters.SENSOR_COST * variances
+        )
+        is_matching &= (region.hop_counts[bus, end_bus] <= parameters.CONNECTION_HOP_COUNT) & (end_bus != bus)
+        is_matching &= np.arange(len(end_bus)) // 2 != (element - first_flow) // 2
+        is_sudden = reading["step_size"] > 0 or reading["is_transformed"]  # The model's connections do not change.
+        if is_matching.any() and error**2 > parameters.URGENT_SIGMAS**2 * variance and not is_sudden:
+            buses.append(bus)
+    return buses
 
 
 def _find_opposite_imbalances(search: Search, analysis: Analysis, imbalances: _Imbalances) -> FloatArray:

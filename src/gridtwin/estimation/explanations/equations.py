@@ -135,8 +135,10 @@ def _linearize_branch(
     store_pair(rows.mismatches, balance, -mismatch.real, -mismatch.imag)
 
     resistance, reactance, sensitivities = impedance.real, impedance.imag, problem.sensitivities
-    sensitivities[link, 0] = (reactance * series.real) ** 2 + (resistance * series.imag) ** 2
-    sensitivities[link, 1] = (resistance * series.real) ** 2 + (reactance * series.imag) ** 2
+    # Across a large angle, a wrong reactance changes the magnitude too, even without any reactive flow.
+    rotated = series.conjugate() * inverse * gain
+    sensitivities[link, 0] = (reactance * rotated.real) ** 2 + (resistance * rotated.imag) ** 2
+    sensitivities[link, 1] = (resistance * rotated.real) ** 2 + (reactance * rotated.imag) ** 2
     sensitivities[link, 1] += (reactance * to_shunt.imag) ** 2  # The series flow excludes the charging.
     sensitivities[balance, 0], sensitivities[balance, 1] = loss.real**2, loss.imag**2 + charging.imag**2
     relative = problem.impedance_sigmas[branch] ** 2

@@ -107,7 +107,7 @@ class Evidence(NamedTuple):
     setting_changes: RecordArray = np.zeros(0, SETTING_CHANGE_DTYPE)
     """Those that a reading may precede."""
     frozen_gateways: RecordArray = np.zeros(0, "<i4")
-    """The system's gateways that the area's own latest search suspects of a freeze."""
+    """The system's gateways that the area's own searches dispute."""
 
 
 def create_evidence(bus_count: int, end_count: int, step_count: int = 0) -> Evidence:

@@ -14,8 +14,8 @@ from gridtwin.estimation.explanations import verdicts
 from gridtwin.estimation.explanations.challenges import ChallengeLog
 from gridtwin.estimation.explanations.conclusion import FINDING_DTYPE, Conclusion, conclude_search
 from gridtwin.estimation.explanations.conflicts import find_unsearched_rows, find_unsearched_zeros
+from gridtwin.estimation.explanations.disputes import DisputeTracker
 from gridtwin.estimation.explanations.evidence import Evidence, create_evidence
-from gridtwin.estimation.explanations.freezes import FreezeDetector
 from gridtwin.estimation.explanations.hidden_openings import HiddenOpeningDetector
 from gridtwin.estimation.explanations.hypotheses import STATUS_KINDS, Explanation, Hypothesis, Kind
 from gridtwin.estimation.explanations.model_errors import LEVEL_COUNT, merge_model_costs
@@ -127,7 +127,7 @@ class Explainer:
         """An index into HALO_BUS_COUNTS."""
         self.woken_areas: frozenset[int] = frozenset()
         """The areas that a new conclusion concerns, and that have not been told."""
-        self._announcer, self._freezes = Announcer(self._area), FreezeDetector()
+        self._announcer, self._disputes = Announcer(self._area), DisputeTracker()
         self.hidden_openings = HiddenOpeningDetector(self._regions.get_masking_buses(self._area))
         self._waking_ends = np.zeros(len(self._tables.ends), np.bool_)
         """The ties to the areas that have woken this one, until a search of later readings has ended."""
@@ -225,7 +225,7 @@ class Explainer:
         interval_us, self._as_of_us = max(as_of_us - self._as_of_us, 0), as_of_us
         self.interval_us = min(interval_us, parameters.MAX_CONFLICT_US)
         self._idle_at_us = self._idle_at_us if self._request > Urgency.ROUTINE and self._idle_at_us else as_of_us
-        self._freezes.first_attempt_at_us = self._freezes.first_attempt_at_us or as_of_us
+        self._disputes.first_attempt_at_us = self._disputes.first_attempt_at_us or as_of_us
         self._attempts_since_conclusion += 1
         self._attempts_since_conflict += 1
         is_concluded = self.advance_search(Budget(0))
@@ -365,7 +365,7 @@ class Explainer:
             2
         )
         # Without a conclusion, no refresh would ever withdraw a suspicion.
-        frozen_gateways = np.array(self._freezes.rival_gateways if self.conclusion else [], "<i4")
+        frozen_gateways = np.array([*self._disputes.disputes] if self.conclusion else [], "<i4")
         steps = verdicts.list_steps(self._tables, self._as_of_us)
         return self._evidence._replace(steps=steps, frozen_gateways=frozen_gateways)
 
@@ -379,13 +379,11 @@ class Explainer:
         # Only a gateway's own area can discard its readings, but the misfit may show only in another area's region.
         others = (area_evidence[source.area] for source in region.sources if source.area != self._area)
         gateways = (gateway for item in others for gateway in item.frozen_gateways.tolist())
-        frozen = frozenset(
-            Hypothesis(Kind.FAILED_GATEWAY, item) for item in gateways if item in own.readings["gateway"]
-        )
+        disputed = [gateway for gateway in gateways if gateway in own.readings["gateway"]]
 
         def create_search() -> tuple[Steps[Conclusion], Search]:
             search = Search(Scorer(region, evidence, self._tables.typical_sigma), self._model_sigma)
-            return self._run_search(search, carried, frozen, own), search
+            return self._run_search(search, carried, disputed, own), search
 
         urgency = self._request if is_live else max(self._request, Urgency.PROMPT)
         self._running = _RunningSearch(*create_search(), self._as_of_us, urgency, self._get_request_time_us(), is_live)
@@ -394,14 +392,15 @@ class Explainer:
             self._running.align_first(steps, create_search)
 
     def _run_search(
-        self, search: Search, carried: Explanation, frozen: Explanation, own: Evidence
+        self, search: Search, carried: Explanation, disputed: list[int], own: Evidence
     ) -> Steps[Conclusion]:
         as_of_us = self._as_of_us
         yield from search.run(carried, self._log, as_of_us)
-        frozen |= yield from self._freezes.find_frozen_gateways(search, as_of_us)
+        yield from self._disputes.update_disputes(search, as_of_us)
+        frozen = frozenset(Hypothesis(Kind.FAILED_GATEWAY, item) for item in [*disputed, *self._disputes.disputes])
         find_openings = partial(self.hidden_openings.find_openings, search, as_of_us)
         was_rejected = self.conclusion.is_rejected if self.conclusion else np.zeros(own.readings.shape, np.bool_)
-        return (yield from conclude_search(search, own, frozen - search.best, find_openings, was_rejected))
+        return (yield from conclude_search(search, own, frozen, find_openings, was_rejected))
 
     def advance_search(self, budget: Budget) -> bool:
         """Continue the search while the budget lasts. Return whether it has put a new conclusion into the tables."""

@@ -174,6 +174,13 @@ class Hypotheses:
         return np.asarray(widest > 9 * self.evidence.readings["variance"])
 
     @cached_property
+    def is_noisy(self) -> BoolArray:
+        """Which readings have the variance of a burst of noise."""
+        readings = self.evidence.readings
+        limits = readings["shift_variance"] + parameters.NOISY_VARIANCE_RATIO * readings["sensor_sigma"] ** 2
+        return np.asarray(self.has_reading & (readings["variance"] > limits))
+
+    @cached_property
     def sensor_costs(self) -> FloatArray:
         costs = np.where(self.is_obsolete, parameters.OBSOLETE_READING_COST, parameters.SENSOR_COST)
         # A fault of the model explains no step, and a change of the grid moves more than a few readings.
@@ -375,6 +382,11 @@ class Hypotheses:
         if kind == Kind.MODEL:
             return np.arange(self.region.bus_count)
         return np.unique(self.region.element_bus[self.get_effect(hypothesis)[0] // 2])
+
+    def count_hops(self, hypotheses: Iterable[Hypothesis]) -> ByteArray:
+        """Return each bus's distance from the nearest of `hypotheses`."""
+        buses = np.concatenate([np.zeros(0, np.int64), *map(self.find_buses, hypotheses)])
+        return np.asarray(self.region.hop_counts[np.unique(buses)].min(axis=0, initial=99))
 
     def get_trusted_reports(self, explanation: Explanation) -> ByteArray:
         """Return the report of each branch's two ends, without those of the gateways that `explanation` distrusts."""

@@ -181,10 +181,8 @@ def _bound_noise_errors(search: Search) -> FloatArray:
     errors = np.zeros(readings.shape)
     for tap in (item for item in search.best if item.kind == Kind.TAP):
         buses = search.hypotheses.find_buses(tap)
-        voltages = readings[buses, 1]
-        variances = voltages["variance"] - voltages["shift_variance"]
-        is_noisy = variances > parameters.NOISY_VARIANCE_RATIO * voltages["sensor_sigma"] ** 2
-        sigmas = voltages["sensor_sigma"] * np.sqrt(parameters.BURST_VARIANCE_FACTORS[-1])
+        is_noisy = search.hypotheses.is_noisy[buses, 1]
+        sigmas = readings["sensor_sigma"][buses, 1] * np.sqrt(parameters.BURST_VARIANCE_FACTORS[-1])
         errors[buses, 1] = parameters.RIVAL_SIGMAS * sigmas * is_noisy
     return errors
 

@@ -1,0 +1,239 @@
+"""Finds the gateways that may be frozen although they keep their noise.
+
+A failed gateway costs more the more readings it has, so a search prefers one wrong meter, status, load or impedance, or
+a failure of the smaller gateway that shows the change. These priors must not decide. A gateway is *disputed* if it has
+shown no change since the cause of some faults, and only its readings need them. The conclusion then grants its failure
+as well as those faults. See journal/gateway-disputes.md.
+"""
+
+import math
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray, ByteArray, RecordArray
+from gridtwin.estimation import parameters
+from gridtwin.estimation.explanations.hypotheses import STATUS_KINDS, Explanation, Hypotheses, Hypothesis, Kind
+from gridtwin.estimation.explanations.score import Analysis
+from gridtwin.estimation.explanations.search import Search, Steps
+from gridtwin.estimation.measurements.readings import DEAD_VOLTAGE_PU, MIN_VOLTAGE_PU
+from gridtwin.estimation.network.layout import OPEN, UNREPORTED
+from gridtwin.estimation.parameters import MAX_CONFIRMATION_DELAY_US, MAX_CONFLICT_US, STEP_MEMORY_US
+from gridtwin.model.frame import NO_AGE_US
+
+
+@dataclass
+class _Dispute:
+    readings: RecordArray
+    """The gateway's readings at `first_us`."""
+    first_us: int
+    last_us: int
+    """The as-of times of the first and of the latest search that has found it."""
+    timeout_us: int = MAX_CONFLICT_US
+
+
+class DisputeTracker:
+    def __init__(self) -> None:
+        self.first_attempt_at_us = 0
+        self.disputes: dict[int, _Dispute] = {}
+        """By the system's gateway."""
+        self._periods_us: dict[tuple[Kind, int], tuple[int, int]] = {}
+        """By a fault's kind and the system's bus: the as-of times of the first and of the latest search with it."""
+        self._changed_at_us: dict[int, int] = {}
+        """By gateway: when it last showed a change, as a frozen one cannot."""
+
+    def update_disputes(self, search: Search, as_of_us: int) -> Steps[None]:
+        hypotheses, doubts = search.hypotheses, _list_doubted_openings(search)
+        faults = frozenset(item for item in search.best if _may_be_symptom(hypotheses, item))
+        self._clear_changed_gateways(hypotheses, as_of_us)
+        rivals = [
+            item
+            for item in frozenset[Hypothesis]().union(*search.list_plausible())
+            if _may_be_symptom(hypotheses, item)
+        ]
+        self._record_faults(hypotheses, [*rivals, *(doubt for doubt, _ in doubts)], as_of_us)
+        for doubt, gateway in doubts:  # A freeze explains a stuck status too, and then its readings confirm nothing.
+            if self._find_unresponsive_readings(hypotheses, gateway, [doubt], as_of_us, needs_step=True).any():
+                self._renew_dispute(hypotheses, gateway, as_of_us, is_significant=True)
+        for cluster in search.list_clusters(faults):
+            records = (search.log.records[item] for item in cluster if item in search.log.records)
+            is_significant = any(record.significance > parameters.DISPUTE_SIGMAS for record in records)
+            hop_counts, onsets_us = hypotheses.count_hops(cluster), self._list_onsets(hypotheses, cluster)
+            if is_significant:
+                due_us = self._get_first_onset(hypotheses, hop_counts) + MAX_CONFLICT_US
+            else:
+                due_us = min(onsets_us) + MAX_CONFIRMATION_DELAY_US
+            # The first searches find the faults that have always been there.
+            if as_of_us < due_us or max(onsets_us) - self.first_attempt_at_us < 2 * MAX_CONFLICT_US:
+                continue
+            is_near = hop_counts[hypotheses.region.element_bus] <= parameters.CLUSTER_HOP_COUNT
+            # An area may first see another area's old fault long after its onset.
+            is_remote = bool(hop_counts[hypotheses.region.own.buses].all())
+            for gateway in np.unique(hypotheses.gateways[is_near[:, None] & hypotheses.has_reading]).tolist():
+                is_later = self._find_unresponsive_readings(hypotheses, gateway, cluster, as_of_us, is_remote)
+                if is_later.any() and (yield from _is_only_witness(search, gateway, is_later, cluster)):
+                    self._renew_dispute(hypotheses, gateway, as_of_us, is_significant)
+        self.disputes = {key: item for key, item in self.disputes.items() if as_of_us - item.last_us < item.timeout_us}
+
+    def _renew_dispute(self, hypotheses: Hypotheses, gateway: int, as_of_us: int, is_significant: bool) -> None:
+        """A significant and lasting dispute outlives its faults, because a later change of the grid may hide them."""
+        readings = hypotheses.evidence.readings[hypotheses.gateways == gateway]
+        dispute = self.disputes.setdefault(gateway, _Dispute(readings, as_of_us, as_of_us))
+        dispute.last_us = as_of_us
+        if is_significant and as_of_us - dispute.first_us >= MAX_CONFLICT_US:
+            dispute.timeout_us = STEP_MEMORY_US
+
+    def _find_unresponsive_readings(
+        self, hypotheses: Hypotheses, gateway: int, faults: Iterable[Hypothesis], as_of_us: int, needs_step: bool
+    ) -> BoolArray:
+        """Return the readings of `gateway` from after the cause of `faults`; none if it has shown a change since.
+
+        That cause is another gateway's step before their onset or, unless `needs_step`, the onset itself.
+        """
+        readings, failed_gateways = hypotheses.evidence.readings, hypotheses.signatures.failed_gateways
+        is_later = (hypotheses.gateways == gateway) & hypotheses.has_reading & (gateway not in failed_gateways)
+        hop_counts, onset_us = hypotheses.count_hops(faults), max(self._list_onsets(hypotheses, faults))
+        is_cause = hypotheses.has_reading & ~np.isin(hypotheses.gateways, [gateway, *failed_gateways])
+        is_cause &= hop_counts[hypotheses.region.element_bus, None] <= parameters.HIDDEN_HOP_COUNT
+        is_cause &= readings["step_age_us"] >= min(as_of_us - onset_us, NO_AGE_US) - parameters.EVENT_SPREAD_US
+        if len(causes := readings[is_cause & (readings["step_size"] > 0)]):
+            is_scanned = (causes["confirmed_age_us"] == causes["age_us"]) & (causes["age_us"] > 0)
+            delays_us = np.where(is_scanned, MAX_CONFIRMATION_DELAY_US, parameters.MAX_PROMPT_AGE_US)
+            event_us = as_of_us - int((causes["step_age_us"] + delays_us).min())
+            sizes = causes["step_size"] / causes["sensor_sigma"]
+            is_later &= readings["confirmed_age_us"] < causes["step_age_us"][sizes > sizes.max() / 2].max()
+        else:
+            event_us = self._get_first_onset(hypotheses, hop_counts) - MAX_CONFIRMATION_DELAY_US
+            is_later &= not needs_step and event_us > self.first_attempt_at_us  # Or the faults may be static.
+        if (age_us := _get_change_age(hypotheses, gateway)) < NO_AGE_US:
+            self._changed_at_us[gateway] = max(self._changed_at_us.get(gateway, 0), as_of_us - age_us)
+        return np.asarray(is_later & (not event_us <= self._changed_at_us.get(gateway, 0) <= as_of_us))
+
+    def _clear_changed_gateways(self, hypotheses: Hypotheses, as_of_us: int) -> None:
+        """End the disputes whose gateways have operated a breaker since, or two of whose readings have moved."""
+        ends = hypotheses.evidence.ends
+        for gateway, dispute in [*self.disputes.items()]:
+            earlier, readings = dispute.readings, hypotheses.evidence.readings[hypotheses.gateways == gateway]
+            if len(earlier) != len(readings):  # The region has another size.
+                earlier = dispute.readings = readings
+            limits = parameters.STEP_SIGMAS**2 * (earlier["variance"] + readings["variance"])
+            is_raw = earlier["shift_variance"] + readings["shift_variance"] == 0
+            has_moved = np.count_nonzero(is_raw & ((readings["value"] - earlier["value"]) ** 2 > limits)) > 1
+            age_us = min(as_of_us - dispute.first_us, NO_AGE_US)
+            if has_moved or (ends["change_age_us"][ends["gateway"] == gateway] < age_us).any():
+                self._changed_at_us[gateway] = as_of_us
+                del self.disputes[gateway]
+            elif as_of_us < dispute.last_us or len(readings) == 0:
+                del self.disputes[gateway]
+
+    def _record_faults(self, hypotheses: Hypotheses, faults: list[Hypothesis], as_of_us: int) -> None:
+        periods_us = {key: item for key, item in self._periods_us.items() if 0 <= as_of_us - item[1] <= STEP_MEMORY_US}
+        for key in (key for fault in faults for key in _list_keys(hypotheses, fault)):
+            periods_us[key] = periods_us.get(key, (as_of_us, 0))[0], as_of_us
+        self._periods_us = periods_us
+
+    def _get_first_onset(self, hypotheses: Hypotheses, hop_counts: ByteArray) -> int:
+        """Return that of any fault near the buses whose `hop_counts` are 0, because equivalent faults alternate."""
+        buses = set(hypotheses.region.buses[hop_counts <= parameters.CLUSTER_HOP_COUNT].tolist())
+        return min(period_us[0] for (_, bus), period_us in self._periods_us.items() if bus in buses)
+
+    def _list_onsets(self, hypotheses: Hypotheses, faults: Iterable[Hypothesis]) -> list[int]:
+        return [min(self._periods_us[key][0] for key in _list_keys(hypotheses, fault)) for fault in faults]
+
+
+def _list_keys(hypotheses: Hypotheses, fault: Hypothesis) -> list[tuple[Kind, int]]:
+    return [(fault.kind, bus) for bus in hypotheses.region.buses[hypotheses.find_buses(fault)].tolist()]
+
+
+def _get_change_age(hypotheses: Hypotheses, gateway: int) -> int:
+    """Return the age of the gateway's latest operation, large step or second step. One small step may be noise."""
+    readings, ends = hypotheses.evidence.readings, hypotheses.evidence.ends
+    steps = readings[(hypotheses.gateways == gateway) & hypotheses.has_reading & (readings["step_size"] > 0)]
+    is_large = steps["step_size"] ** 2 > parameters.MIN_LONE_STEP_SIGMAS**2 * steps["variance"]
+    ages_us = [*np.sort(steps["step_age_us"])[1:2], *steps["step_age_us"][is_large]]
+    return int(min([NO_AGE_US, *ages_us, *ends["change_age_us"][ends["gateway"] == gateway]]))
+
+
+def _list_doubted_openings(search: Search) -> list[tuple[Hypothesis, int]]:
+    """Return the openings for which the area has removed a closed report, each with a gateway that should show it.
+
+    An opening that a plausible explanation disputes, or that only `alignment` suggests, is too often wrong for that.
+    """
+    ends, suspected = search.hypotheses.branch_ends, frozenset[Hypothesis]().union(*search.list_plausible())
+    is_doubted = ends["may_have_opened"] & (ends["report"] == UNREPORTED) & (ends["gateway"] >= 0)
+    is_doubted &= ~np.isin(ends["gateway"], [item.subject for item in suspected if item.kind in STATUS_KINDS])[:, ::-1]
+    is_doubted[[item.subject for item in suspected if item.kind == Kind.POSITION]] = False
+    return [
+        (Hypothesis(Kind.POSITION, end // 2), gateway)
+        for end in np.flatnonzero(is_doubted).tolist()
+        for gateway in _list_witnesses(search, end)
+    ]
+
+
+def _list_witnesses(search: Search, end: int) -> list[int]:
+    """Return the gateways whose readings would have changed if the doubted `end` had opened."""
+    hypotheses, region, count = search.hypotheses, search.scorer.region, search.scorer.region.bus_count
+    end_bus, (own, far) = region.layout.end_bus, hypotheses.evidence.ends[[end, end ^ 1]]
+    hop_counts, voltages = (
+        region.hop_counts[end_bus[[end, end ^ 1]]].min(axis=0),
+        hypotheses.evidence.readings[:count, 1],
+    )
+    is_near = (hop_counts <= parameters.CLUSTER_HOP_COUNT) & hypotheses.has_reading[:count, 1] & ~voltages["is_zero"]
+    if (
+        is_near & (np.maximum(voltages["value"], search.get_fit(search.best).point[:count, 1]) < DEAD_VOLTAGE_PU)
+    ).any():
+        is_live = is_near & (voltages["value"] > MIN_VOLTAGE_PU)
+        is_nearest = is_live & (hop_counts == hop_counts[is_live].min(initial=99))
+        return sorted({int(own["gateway"]), *voltages["gateway"][is_nearest].tolist()})
+    flows = hypotheses.evidence.readings[2 * count : region.layout.current_start, 0]
+    if own["gateway"] in flows["gateway"][[end, end ^ 1]]:
+        return []  # A frozen reading of the flow would leave a misfit.
+    if far["report"] == OPEN:  # The flow has moved to other branches, which need not move a voltage or an injection.
+        is_witness = own["gateway"] in flows["gateway"]
+    else:  # An injection that has stopped would end an inferred flow too, and two gateways deny the opening.
+        is_witness = bool(flows["step_size"][[end, end ^ 1]].any() or own["gateway"] == far["gateway"])
+    return [int(own["gateway"])] if is_witness else []
+
+
+def _may_be_symptom(hypotheses: Hypotheses, hypothesis: Hypothesis) -> bool:
+    """A frozen gateway causes neither another's signature of failure, nor a burst of noise, nor a new setting."""
+    if hypothesis.kind in (Kind.SENSOR, Kind.METER):
+        rows = hypotheses.get_effect(hypothesis)[0]
+        is_explained = (hypotheses.evidence.readings["is_transformed"] | hypotheses.is_noisy).flat[rows]
+        return not (is_explained.any() or np.isin(rows, hypotheses.swapped_rows).any())
+    if hypothesis.kind == Kind.FAILED_GATEWAY:
+        is_marked = hypothesis.subject in (
+            *hypotheses.signatures.failed_gateways,
+            *hypotheses.signatures.marked_gateways,
+        )
+        is_transformed = hypotheses.evidence.readings["is_transformed"][hypotheses.gateways == hypothesis.subject]
+        return not (is_marked or is_transformed.any()) and len(hypotheses.find_buses(hypothesis)) > 0
+    return hypothesis.kind in (Kind.LOAD, Kind.IMPEDANCE, Kind.POSITION)
+
+
+def _is_only_witness(search: Search, gateway: int, is_later: BoolArray, faults: Explanation) -> Steps[bool]:
+    """Return whether only `gateway` needs `faults`, and not merely by its readings without `is_later`."""
+    failure, is_own = Hypothesis(Kind.FAILED_GATEWAY, gateway), search.hypotheses.gateways == gateway
+    if failure not in faults and (yield from _are_faults_needed(search, search.best | {failure}, faults, is_own)):
+        return False
+    is_earlier = is_own & search.hypotheses.has_reading & ~is_later
+    return not is_earlier.any() or (yield from _are_faults_needed(search, search.best, faults, is_earlier))
+
+
+def _are_faults_needed(
+    search: Search, explanation: Explanation, faults: Explanation, is_discarded: BoolArray
+) -> Steps[bool]:
+    """Return whether `faults` improve the fit of `explanation` by more than noise would, whatever they cost."""
+    scorer, best, analyses = search.scorer, search.get_fit(search.best), list[Analysis]()
+    for item in (explanation - faults, explanation):
+        assumptions = search.hypotheses.create_assumptions(item)
+        assumptions.added_variances[: len(is_discarded)][is_discarded] = np.inf
+        fit = scorer.solve(assumptions, best.point)
+        if not fit.is_converged or fit.squares > best.squares + parameters.MAX_CLUSTER_COST:
+            return True
+        analyses.append(scorer.analyze(assumptions, fit))
+        yield
+    freedom = max(analyses[0].freedom - analyses[1].freedom, 0.0)
+    limit = freedom + parameters.RIVAL_SIGMAS**2 + 2 * math.sqrt(2 * max(freedom - 2, 0))
+    return analyses[0].fit.squares - analyses[1].fit.squares > limit
