@@ -203,10 +203,7 @@ def _may_be_symptom(hypotheses: Hypotheses, hypothesis: Hypothesis) -> bool:
         is_explained = (hypotheses.evidence.readings["is_transformed"] | hypotheses.is_noisy).flat[rows]
         return not (is_explained.any() or np.isin(rows, hypotheses.swapped_rows).any())
     if hypothesis.kind == Kind.FAILED_GATEWAY:
-        is_marked = hypothesis.subject in (
-            *hypotheses.signatures.failed_gateways,
-            *hypotheses.signatures.marked_gateways,
-        )
+        is_marked = hypotheses.has_failure_signature(hypothesis.subject)
         is_transformed = hypotheses.evidence.readings["is_transformed"][hypotheses.gateways == hypothesis.subject]
         return not (is_marked or is_transformed.any()) and len(hypotheses.find_buses(hypothesis)) > 0
     return hypothesis.kind in (Kind.LOAD, Kind.IMPEDANCE, Kind.POSITION)
