@@ -43,6 +43,24 @@ Coverage is the mean over instances, on the first seeds from 460000 that each ru
 
 It is not much shorter than the rules that it replaces: 239 lines for 290. The doubted statuses still need their own conditions, because they leave no misfit to test.
 
+## Results
+
+Both columns have the [final checks](final-checks.md) and [exact zeros](exact-zeros.md); the second also has the changes for wrong models below.
+
+| | Before | After |
+|---|---|---|
+| 2,000 instances from seed 460000: with a wrong answer | 19 | 8, of which 6 are undecidable; none is new |
+| False values, over all versions | 3,266 | 1,227 |
+| Coverage of all values; of the average instance, % | 97.90; 97.35 | 97.71; 97.11 |
+| Instances with a coverage under 95% | 302 | 344 |
+| CPU-seconds, on a busy machine | 7,749 | 7,544 |
+| 60 unused instances with only this fault, from seed 720000: with a wrong answer | 6 | 5, of which 2 are undecidable |
+| Their false values; their coverage, % | 371; 97.9 | 124; 97.5 |
+
+**It generalizes less well than the nine seeds suggest.** On the unused seeds it mends one instance, although two thirds of the false values go. The twins of 720037, 720053 and 720057 misfit by 7.3, 3.01
+and 5.0 sigma; they were not traced. Those 60 ran before the last change, which starts no dispute from a late gateway: that had cost so much redundancy that 460570 had a false value for 1.1 s.
+A replay of 8 s of `storm.toml` (seed 7302, 2 million readings a second) had no false value, and 0.24% of its values were unknown.
+
 ## Changed tests
 
 - Seed 5 of `test_the_first_instance_of_each_fault_passes` is now an expected failure of coverage: 0.912 for 0.970. Two gateways contradict each other and neither has stepped, so both are withheld.
