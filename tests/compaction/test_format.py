@@ -61,7 +61,8 @@ def test_frames_of_any_cut_are_unchanged(small_system, payloads, path, entry_cou
             table.add_entry(payload)
         frames = table.build_frames(list(areas), as_of_us)
         assert sum(frame.quantities["sensor_count"].sum() for frame in frames) > 100
-        return [repr(getattr(frame, name).tolist()) for frame in frames for name in frame.__slots__]
+        members = (getattr(frame, name) for frame in frames for name in frame.__slots__)
+        return [repr(member.tolist() if isinstance(member, np.ndarray) else member) for member in members]
 
     expanded = expand_payloads(path, range(FIRST_INDEX, FIRST_INDEX + entry_count), None)
     assert build_frames(expanded) == build_frames(payloads[:entry_count])

@@ -26,7 +26,10 @@ async def test_a_version_1_directory_opens_and_is_copied_to_empty_peers(tmp_path
     with tarfile.open(Path(__file__).with_name("replica-v1.tar.xz")) as archive:
         archive.extractall(tmp_path, filter="data")
     expected = json.loads((tmp_path / "expected.json").read_text())
-    async with LogCluster(tmp_path, codec=ParquetCodec()) as cluster:
+    cluster = LogCluster(tmp_path, codec=ParquetCodec())
+    # Empty disks join a single member only if the metadata store is that of a used cluster.
+    await cluster.publish_cut(bytes.fromhex(next(iter(expected["cuts"]))))
+    async with cluster:
         for name in ("b0", "a0"):
             for cut_text, summary in expected["cuts"].items():
                 cut = bytes.fromhex(cut_text)
