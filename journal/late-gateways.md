@@ -32,12 +32,16 @@ The first attempt at the zeros excluded witnesses whose own zeros were unproven.
 | Replay of seed 7301, 16 to 27 s: consecutive versions with the false flow | 15 | 0 |
 | Ring with 24 combinations of restarting neighbours: those with a false value | 24 | 0 |
 | Starved replays, seeds 132 to 163: those with a violation | 11 | 7 |
-| Of those, with an exact zero | 6 | 2 |
+| Of those, with an exact zero | 7 | 2 |
 
 "Before" in the last two rows has the first two fixes. The replays use speeds of 0.1 to 0.85 and intervals of 0.6 to 1.3 s.
 
 **Seven replays still fail**, six of them with versions 0.9 s or more apart. Five have a flow or injection 7 to 30 MW off with a narrow sigma, for 1.1 to 1.6 s.
 Seed 153 has a flow of 0 for 1.8 s, and seed 161 a dead bus for 1.4 s. They were not traced. Neighbours that restart with zeros still prove an outage if
 no meter at the far end of a supplying branch contradicts them.
+
+On a cluster, seeds 11 to 15 of `starved_gateways.toml` ran together three times. **One seed failed each time:** with the first two fixes seed 11 (0 pu for 1.9 s),
+with the first four seed 12 (a wrong position for 5.24 s), and with all five seed 11 (cb-2729t, wrong for 5.15 s after 12.6 s). The last was not traced;
+the limit of the fifth fix leaves no margin, and does not cover inferred positions. No run showed N208.
 
 The rules only withhold. The storm's coverage was 99.8% with them (seeds 7302 and 7303); their cost in the instances was not measured apart.

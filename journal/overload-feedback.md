@@ -42,7 +42,7 @@ in 45 s: 23 versions, no version for 15.7 s, and 29 violations.
 Heartbeats now count a worker's steps, and say whether it is busy. A late attempt continues while a worker advances or over half are busy, and
 the last worker then gets as long again as the others needed. A stuck worker or a lost message stops all the others within one attempt, so the
 simulated failovers still take under 1 s. The timeout also covers twice the longest of the last four attempts. No worker lost its areas for
-lateness in the 12 storms since, the worst of which had a wait of 177 s. The 540 s were not repeated.
+lateness in the 12 full-size storms since, the worst of which had a wait of 177 s. The 540 s were not repeated.
 
 - A longer fixed timeout would have slowed every failover.
 - A fixed allowance after the last step failed in the simulation when all workers took 4 to 6 s: their spread was longer than it.
@@ -73,3 +73,16 @@ surroundings of steps (`not_converged`). `storm_core_limit.toml` confines the se
 
 ## Against 0.4.0
 
+Single runs, at the commits of the time, with the gateways' priority raised in both. They are too few to compare freshness.
+
+| Release, scenario, seed | Wait | p50 / p99, ms | Cores: all; log, workers, etcd, API, history, what-if | Coverage, % | What-if / history p95, s | Violations |
+|---|---|---|---|---|---|---|
+| 0.4.0, `storm`, 7303 | 51 | 826 / 2,923 | 16.0; 8.1, 3.3, 1.3, 0.8, 0.9, 1.5 | 99.4 | 17 / 4.3 | 0 |
+| 0.5.0, `storm`, 7303 | 9 | 748 / 1,400 | 17.3; 8.4, 3.8, 1.4, 0.9, 1.1, 1.5 | 99.8 | 29 / 4.2 | 0 |
+| 0.5.0, `storm`, 7302 | 13 | 677 / 1,501 | 17.1; 8.4, 3.7, 1.4, 0.9, 1.1, 1.5 | 99.8 | 23 / 3.9 | 0 |
+| 0.5.0, `storm`, 7301 | 6 | 488 / 1,008 | 17.5; 8.1, 4.5, 1.4, 0.8, 1.0, 1.6 | 99.6 | 21 / 2.8 | 0 |
+| 0.5.0, `storm_poisson`, 7302 | 6 | 691 / 1,182 | 16.4; 8.0, 3.4, 1.4, 0.8, 1.3, 1.5 | 99.7 | timeout / 4.4 | **1** |
+| 0.5.0, `field_pegase`, 2201 | 0 | 979 / never | 6.0; 1.5, 4.0, none, 0.1, 0.3, 0.0 | **68.8** | none / 2.5 | **22** |
+
+`storm_poisson` showed 495.2 ± 1.2 MW for 487.9 at bus index 15501, for 3.7 s from 14.1 s. `field_pegase` published 158 versions, with a wrong position for 10.7 s
+(cb-14006f, after 24.3 s), a false reactive injection for 3.3 s, and inferred voltages that the reference does not determine. Neither was traced, nor run on 0.4.0.
