@@ -152,7 +152,7 @@ class World:
         assert len(self.stored) == len(self.errors_us), "a reading is not delivered"
 
 
-def simulate_schedule(seed, choices):
+def simulate_schedule(seed, choices, first_events=()):
     generator = random.Random(seed)
     events = [(name, *map(generator.choice, arguments)) for name, *arguments in generator.choices(choices, k=40)]
     world = World(generator.random() < 0.7, generator.choice([0.0, -150e-6, 150e-6]))
@@ -160,7 +160,7 @@ def simulate_schedule(seed, choices):
         patch.object(gateway_clock, "get_monotonic_time_us", lambda: world.monotonic_us),
         patch.object(gateway_clock, "read_boot_id", lambda: world.boot_id),
     ):
-        asyncio.run(world.run_events(events))
+        asyncio.run(world.run_events([*first_events, *events]))
     return world
 
 
@@ -176,6 +176,12 @@ def test_a_good_time_is_right_and_stays_good():
 def test_a_right_clock_is_never_flagged():
     for seed in range(SCHEDULE_COUNT):
         assert not any(simulate_schedule(seed, LINK_EVENTS).stored.values()), seed
+
+
+def test_a_clock_with_a_small_error_is_never_flagged_after_a_precise_sample():
+    choices = [*LINK_EVENTS, ("elapse", [600.0]), ("pause", [0.06])]
+    for seed in range(SCHEDULE_COUNT):
+        assert not any(simulate_schedule(seed, choices, [("take_sample", 0.001, 0.001)]).stored.values()), seed
 
 
 async def keep_flags(*_):

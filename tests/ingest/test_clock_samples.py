@@ -68,3 +68,26 @@ def test_a_time_after_the_last_sample_is_proven_only_on_a_machine_without_pauses
 
 def test_a_machine_without_pauses_needs_no_fast_link():
     assert judge_time(create_boot((0, 0), (100, 0, 3, 3), may_be_paused=False), 105 * 10**6, 0) == GOOD
+
+
+@pytest.mark.parametrize("may_be_paused", [False, True])
+@pytest.mark.parametrize("round_trip_s", [0.002, 0.6])
+@pytest.mark.parametrize("delays_s", [(1.5, 0.001), (0.001, 1.5)], ids=["uplink", "downlink"])
+@pytest.mark.parametrize(("outage_s", "lead_s"), [(4 * HOUR_S, -0.3), (4 * HOUR_S, 0.3), (20, -0.2)])
+def test_slow_samples_after_an_outage_do_not_flag_a_clock_with_a_small_error(
+    outage_s, lead_s, delays_s, round_trip_s, may_be_paused
+):
+    """The error is from a drift of 21 ppm, or from a short pause. The link is congested for 10 s after the outage."""
+    usual_delays_s = round_trip_s / 2, round_trip_s / 2
+    boot = create_boot(
+        (0, 0, *usual_delays_s),
+        *((outage_s + time_s, lead_s, *delays_s) for time_s in range(0, 10, 2)),
+        (outage_s + 12, lead_s, *usual_delays_s),
+        may_be_paused=may_be_paused,
+    )
+    assert [judge_time(boot, time_s * 10**6, 0) for time_s in (5, outage_s - 5, outage_s + 5)] == [GOOD] * 3
+
+
+def test_a_slow_sample_still_dates_a_pause_that_the_precise_ones_would_count_as_a_drift():
+    boot = create_boot((0, 0), (HOUR_S, -1.5, 1.5, 0.001), (8 * HOUR_S, -1.5))
+    assert judge_time(boot, (HOUR_S + 60) * 10**6, 0) == SLOW

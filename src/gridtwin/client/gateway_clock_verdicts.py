@@ -134,18 +134,37 @@ def _compute_bounds(boot: Boot, monotonic_us: int) -> tuple[int, int, int]:
     samples = boot.samples
     if monotonic_us > (last := samples[-1]).received_us:
         return last.min_offset_us, last.max_offset_us, len(samples)
-    start = samples[max(bisect.bisect_right(samples, monotonic_us, key=_get_received_us) - 1, 0)]
+    start_index = max(bisect.bisect_right(samples, monotonic_us, key=_get_received_us) - 1, 0)
+    start = samples[start_index]
     if (index := bisect.bisect_left(samples, monotonic_us, key=_get_requested_us)) == len(samples):
         return start.min_offset_us, start.max_offset_us, index
     end = samples[index]
+    min_us, max_us = _interpolate_bounds(boot, start, end, monotonic_us)
+    if not (start.is_precise and end.is_precise):  # A slow sample must not hide the proof of a more distant one.
+        start, end = _find_narrowest_sample(samples[start_index::-1]), _find_narrowest_sample(samples[index:])
+        distant_min_us, distant_max_us = _interpolate_bounds(boot, start, end, monotonic_us)
+        common_min_us, common_max_us = max(min_us, distant_min_us), min(max_us, distant_max_us)
+        drift_us = MAX_DRIFT_RATE * (end.received_us - start.requested_us)  # Slow samples do not show it.
+        if common_min_us <= common_max_us + drift_us:
+            min_us, max_us = sorted((common_min_us, common_max_us))
+    return min_us, max_us, index
+
+
+def _find_narrowest_sample(samples: tuple[ClockSample, ...]) -> ClockSample:
+    """Return the first precise one of `samples`, or else the one with the closest bounds."""
+    return min(samples, key=lambda sample: max(sample.width_us, MAX_PRECISE_WIDTH_US))
+
+
+def _interpolate_bounds(boot: Boot, start: ClockSample, end: ClockSample, monotonic_us: int) -> tuple[int, int]:
+    """Return bounds on the cluster clock's offset at `monotonic_us`, which is between `start` and `end`."""
     change_us, duration_us = _compute_change_us(start, end), max(end.received_us - start.requested_us, 1)
     if abs(change_us) > MAX_DRIFT_RATE * duration_us:  # The change has no date.
-        return min(start.min_offset_us, end.min_offset_us), max(start.max_offset_us, end.max_offset_us), index
+        return min(start.min_offset_us, end.min_offset_us), max(start.max_offset_us, end.max_offset_us)
     past_us = change_us * (monotonic_us - start.requested_us) // duration_us
     min_us, max_us = start.min_offset_us + past_us, end.max_offset_us + past_us - change_us
     if boot.may_be_paused:
-        return min_us, max_us, index
-    return max(min_us, end.min_offset_us + past_us - change_us), min(max_us, start.max_offset_us + past_us), index
+        return min_us, max_us
+    return max(min_us, end.min_offset_us + past_us - change_us), min(max_us, start.max_offset_us + past_us)
 
 
 def compare_offset(offset_us: int, min_offset_us: int, max_offset_us: int) -> ClockStatus:
