@@ -267,14 +267,12 @@ async def test_the_client_refuses_a_certificate_of_another_authority(tmp_path):
         assert not client.is_connected
 
 
-@pytest.mark.parametrize(("record_version", "format_version"), [(2, 1), (3, 3)])
-async def test_batches_are_packed_only_when_every_replica_can_decode_them(shard, record_version, format_version):
-    shard.logs[0].stored_record_version = record_version
+async def test_batches_are_stored_packed(shard):
     connection, now_us = await shard.connect(), get_system_time_us()
     batch = create_batches(get_wire_index("v"), now_us - np.arange(100), np.arange(100))[0]
     connection.writer.write(encode_batch(batch, 1, now_us))
     assert await connection.receive() == 1
-    assert np.frombuffer(shard.entries[0].payload, HEADER_DTYPE, 1)["format_version"] == format_version
+    assert np.frombuffer(shard.entries[0].payload, HEADER_DTYPE, 1)["format_version"] == 3
     assert shard.read_values("v") == list(range(99, -1, -1))
 
 

@@ -12,7 +12,7 @@ from gridtwin.protocol.batch import (
     Batch,
     encode_batch,
 )
-from gridtwin.protocol.packing import BatchPacker, copy_batches, unpack_payload
+from gridtwin.protocol.packing import BatchPacker, unpack_payload
 from tests.telemetry.support import build_view, create_payload
 
 PACKER = BatchPacker()
@@ -31,7 +31,6 @@ def pack_and_compare(readings):
     np.frombuffer(message, HEADER_DTYPE, 1)["reading_count"] = len(readings)
     packed = PACKER.pack_batches(2 * message, np.array([0, len(message)], np.int32))
     unpacked = unpack_payload(packed)
-    assert copy_batches(2 * message, np.array([0, len(message)], np.int32)) == 2 * message
     assert len(packed) <= len(unpacked) == 2 * len(message)
     for batch in (unpacked[: len(message)], unpacked[len(message) :]):
         assert batch[:HEADER_SIZE] == message[:HEADER_SIZE]

@@ -21,10 +21,10 @@ from gridtwin.ingest.points import GatewayPoints
 from gridtwin.ingest.shares import MAX_BATCHES_PER_S, GatewayShares
 from gridtwin.ingest.validation import RESULT_DTYPE, Verdict, create_rejection, validate_batches
 from gridtwin.log.entries import EntryId, StreamKind
-from gridtwin.log.segment import RECORD_VERSION, get_record_bytes
+from gridtwin.log.segment import get_record_bytes
 from gridtwin.protocol.batch import READING_SIZE
 from gridtwin.protocol.gateway import ACKNOWLEDGEMENT, Refusal, RefusalCause, encode_control
-from gridtwin.protocol.packing import BatchPacker, copy_batches
+from gridtwin.protocol.packing import BatchPacker
 from gridtwin.runtime.clock import ClusterClock
 
 MAX_GROUP_BYTES = 2 << 20
@@ -59,7 +59,6 @@ _LEAD_MESSAGE = "the batch is ahead of the cluster clock, which this node cannot
 
 class WritableLog(Protocol):
     free_bytes: float
-    stored_record_version: int
 
     def get_pending_bytes(self, kind: StreamKind) -> int: ...
 
@@ -338,10 +337,7 @@ class Committer:
         responses: _Responses,
         needs_copy: bool = False,
     ) -> None:
-        if self._log.stored_record_version >= RECORD_VERSION:
-            entry = self._packer.pack_batches(payload, batches["offset"].copy())
-        else:  # During a rolling upgrade.
-            entry = copy_batches(payload, batches["offset"])
+        entry = self._packer.pack_batches(payload, batches["offset"].copy())
         self.written_reading_count += responses.reading_count
         self.written_bytes += get_record_bytes(len(entry))
         plain_bytes = responses.reading_count * READING_SIZE

@@ -208,15 +208,6 @@ def _find_offsets(payload: ByteArray, offsets: IndexArray) -> int:
     return count
 
 
-def copy_batches(payload: bytearray, offsets: IndexArray) -> bytes:
-    """Return an entry of the validated batches at `offsets`, without packing them."""
-    data = np.frombuffer(payload, np.uint8)
-    headers = data[offsets[:, None] + np.arange(HEADER_SIZE)].view(HEADER_DTYPE)[:, 0]
-    headers["size"] = HEADER_SIZE + headers["reading_count"] * READING_SIZE
-    ranges = zip(headers, (offsets + HEADER_SIZE).tolist(), (offsets + headers["size"]).tolist(), strict=True)
-    return b"".join(header.tobytes() + payload[start:end] for header, start, end in ranges)
-
-
 class BatchPacker:
     """Holds the buffers of one thread."""
 
