@@ -177,6 +177,7 @@ class World:
         self.model, self.activations_us = self.models[0], [0]
         self.shards = [Shard(self, area) for area in AREAS]
         self.manifests, self.records, self.stored, self.overrides = [], {}, [], []
+        self.is_branch_open = False
         self.is_history_up, self.review_delay_s, self.past_state_count = True, 0.0, 0
         context = SimpleNamespace(config=self, clock=SimpleNamespace(get_time_us=lambda: self.now_us), models=self)
         self.reviewer, self.tracker = LateFlowReviewer(context, self, self, self), None
@@ -292,7 +293,8 @@ class World:
         covered = await tracker.add_frames(as_of_us, frames, cuts, ())
         tracker.apply_reports(as_of_us, frames, covered)
         state, has_frame = estimate_breaker(model, frames, is_decided), [frames[area] is not None for area in AREAS]
-        tracker.add_estimates(as_of_us, frames, {model.area: state}, [] if is_decided else [model.area], has_frame)
+        unexplained_areas, openings = [] if is_decided else [model.area], [model.breaker_row] * self.is_branch_open
+        tracker.add_estimates(as_of_us, frames, {model.area: state}, unexplained_areas, has_frame, lambda _: openings)
         encoded, self.frames = tracker.encode_states(), frames
         if is_committed:
             part = PartRef(tuple(AREAS), None, None, tuple(cuts[area] for area in AREAS), tuple(AREAS))

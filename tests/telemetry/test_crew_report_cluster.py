@@ -262,15 +262,46 @@ async def test_late_flows_withhold_a_report_until_a_history_node_has_reviewed_th
     assert [labels[item.decode()] for item in breaker_ids] == ["inferred", "unknown"]
 
 
+async def report_both_ends_closed(site, branch):
+    """Return the indices of the breakers of `branch`, which then have the only reports."""
+    breakers = np.flatnonzero(site.system.breakers.branch_index == branch)
+    assert len(breakers) == 2
+    await site.client.withdraw_override("breaker_position", site.sensor_ids[0], reason="not needed")
+    for sensor_id in site.system.sensors.id[site.system.breakers.sensor_index[breakers]]:
+        await site.client.report_breaker(sensor_id.decode(), "closed", reason="seen on site", duration_s=3600)
+    return breakers
+
+
+@pytest.mark.parametrize("site", ["uncharged"], indirect=True)
+@pytest.mark.parametrize("is_tie", [False, True])
+async def test_a_trip_overrules_the_reports_at_both_ends_while_they_are_withheld(site, is_tie):
+    system, processes = site.system, site.supervisor.processes
+    branch = find_meshed_branches(system, is_tie, 1)[0]
+    breakers, time_us = await report_both_ends_closed(site, branch), get_system_time_us() + 100_000
+    await wait_until_applied(site, breakers[0])
+    processes.stop(names := [node.name for node in site.supervisor.config.get_nodes("history")])
+    await wait_until_expired(site.client, time_us)
+    await send_analog_readings(site, time_us)
+    sensors = np.flatnonzero(system.sensors.kind != SensorKind.BREAKER)
+    values = create_case(system, open_ends=[(branch, 0), (branch, 1)]).value[sensors]
+    async with asyncio.timeout(TIMEOUT_S):
+        while get_whole_state(await site.client.get_update()).branches["reason"][branch, 0] != Reason.BREAKER_OPEN:
+            times_us = np.full(len(sensors), get_system_time_us())
+            await send_readings(site.supervisor, system, sensors, times_us, values)
+    await wait_until_expired(site.client, times_us[0])
+    processes.start(names)
+    async with asyncio.timeout(TIMEOUT_S):
+        while not all(item.overruled_at for item in await site.client.list_overrides()):
+            assert Reason.OVERRIDE not in get_whole_state(await site.client.get_update()).breakers["reason"][breakers]
+            await asyncio.sleep(0.2)
+
+
 @pytest.mark.parametrize("site", ["uncharged"], indirect=True)
 async def test_a_trip_late_in_a_replay_overrules_the_reports_at_both_ends(site):
     """Without charging, no flow tells which end is open. The start of the replay withholds both reports meanwhile."""
     system, branch = site.system, int(find_meshed_branches(site.system, False, 2)[1])
     cases = create_case(system), create_case(system, open_ends=[(branch, 0), (branch, 1)])
-    await site.client.withdraw_override("breaker_position", site.sensor_ids[0], reason="not needed")
-    for side in (0, 1):
-        sensor_id = system.sensors.id[system.breakers.sensor_index[cases[0].find_breaker(branch, side)]].decode()
-        await site.client.report_breaker(sensor_id, "closed", reason="seen on site", duration_s=3600)
+    await report_both_ends_closed(site, branch)
     sensors, times_us = (
         np.flatnonzero(system.sensors.kind != SensorKind.BREAKER),
         get_system_time_us() + np.array([0, 7_000_000]),

@@ -21,6 +21,7 @@ from tests.support.crew_simulation import (
     NEUTRAL,
     SECOND_STATUS,
     STATUS,
+    STATUSES,
     World,
 )
 from tests.telemetry.support import get_time_us
@@ -103,6 +104,17 @@ def test_a_status_that_is_older_or_void_leaves_the_report(world, reading):
     world.publish_versions(10)
     world.add_reading(STATUS, *reading)
     require_lasting_result(world, APPLIED)
+
+
+@pytest.mark.parametrize("agreeing_sensor", STATUSES, ids=["identity_conflict", "sensors_disagree"])
+@pytest.mark.parametrize("step", [1, -1])
+@pytest.mark.parametrize("time_s", [2, 10], ids=["expired", "fresh"])
+def test_a_simultaneous_agreement_settles_no_dispute(world, agreeing_sensor, step, time_s):
+    world.publish_versions(10)
+    for sensor, value in [(STATUS, DIFFERS), (agreeing_sensor, AGREES)][::step]:
+        world.add_reading(sensor, time_s, value)
+        world.publish_version()
+    require_lasting_result(world, WITHHELD)
 
 
 def test_a_stuck_sensor_disputes_the_report_while_it_is_not_suppressed(world):
@@ -245,6 +257,20 @@ def test_a_past_state_does_not_rest_on_an_agreement_that_a_later_copy_has_voided
     assert not world.is_applied_in_past(18.5)
 
 
+def test_a_closed_report_returns_after_one_review_of_a_branch_that_is_open_at_its_far_end(world):
+    world.advance_time(1)
+    world.add_override(STATUS, 1000, "closed")
+    world.publish_versions(10)
+    world.is_history_up, world.is_branch_open = False, True
+    world.add_reading(FAR_FLOW, 3, NEUTRAL)
+    results = []
+    for index in range(30):
+        world.is_history_up = index >= 10
+        world.add_reading(NEAR_FLOW, world.time_s + 0.5, NEUTRAL)
+        results.append(world.publish_version())
+    assert (results[:10], results[-10:]) == ([WITHHELD] * 10, [APPLIED] * 10)
+
+
 def test_a_resent_flow_that_was_replaced_while_fresh_changes_no_report(world):
     world.add_reading(NEAR_FLOW, 0.2, DIFFERS)
     world.add_reading(NEAR_FLOW, 0.7, NEUTRAL)
@@ -310,8 +336,7 @@ def test_the_marks_of_release_0_4_0_still_count(world):
 
 
 @pytest.mark.parametrize(("report_age_s", "expected_us"), [(60, AS_OF_US), (0, 0)])
-@pytest.mark.parametrize("is_withheld", [False, True])
-def test_newer_flows_overrule_reports_although_they_do_not_tell_the_open_end(report_age_s, expected_us, is_withheld):
+def test_newer_flows_overrule_reports_although_they_do_not_tell_the_open_end(report_age_s, expected_us):
     charged = create_system(120, 1)
     zeros = np.zeros(len(charged.grid.branches))
     grid = replace_branches(charged.grid, from_susceptance_pu=zeros, to_susceptance_pu=zeros)
@@ -322,13 +347,13 @@ def test_newer_flows_overrule_reports_although_they_do_not_tell_the_open_end(rep
     created_at_us = AS_OF_US - report_age_s * 10**6
     reports = [CrewReport(row, created_at_us, Position.CLOSED, 2 * AS_OF_US, row, Evidence.NONE, []) for row in rows]
     frame.breakers["evidence"][rows] = Evidence.NONE
-    for report in () if is_withheld else reports:
+    for report in reports:
         apply_report(frame, report, AS_OF_US)
     estimate = estimate_frames(system, [frame], AS_OF_US)
     assert estimate.breakers["label"][rows].tolist() == [Label.UNKNOWN] * 2
     for report in reports:
         state = create_state(report)
-        state.add_verdict(find_verdict(system, 0, frame, estimate, report, AS_OF_US, True), AS_OF_US, [0])
+        state.add_verdict(find_verdict(system, 0, frame, estimate, report, AS_OF_US), AS_OF_US, [0])
         assert state.overruled_at_us == expected_us
 
 

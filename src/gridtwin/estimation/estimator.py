@@ -17,7 +17,7 @@ from gridtwin.estimation.explanations.explainer import Budget
 from gridtwin.estimation.explanations.model_errors import LEVEL_COUNT, choose_model_sigma
 from gridtwin.estimation.explanations.region import RegionBuilder
 from gridtwin.estimation.network.islands import resolve_islands
-from gridtwin.estimation.network.layout import COMPONENT_DTYPE, ISLAND_DTYPE, TIE_END_DTYPE
+from gridtwin.estimation.network.layout import BOTH_CLOSED, COMPONENT_DTYPE, ISLAND_DTYPE, TIE_END_DTYPE, UNREPORTED
 from gridtwin.estimation.network.tables import TableBuilder
 from gridtwin.estimation.network.ties import decide_ties
 from gridtwin.estimation.parameters import (
@@ -249,6 +249,13 @@ class Estimator:
     def has_frame(self) -> BoolArray:
         """For each area of the grid, in the latest attempt."""
         return self._summaries["has_frame"]
+
+    def list_unlocated_openings(self, area: int) -> list[int]:
+        """Return the breakers of `area` whose branch was open in the latest attempt, with no report at either end."""
+        tables = self._areas[area].tables
+        ends = tables.ends.reshape(-1, 2)
+        is_open = (tables.branches["accepted"] & BOTH_CLOSED == 0) & (ends["report"] == UNREPORTED).all(axis=1)
+        return list(ends["breaker"][is_open[:, None] & ends["is_own"] & (ends["breaker"] >= 0)].tolist())
 
     @property
     def has_search_backlog(self) -> bool:

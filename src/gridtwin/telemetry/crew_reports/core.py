@@ -16,6 +16,8 @@ Rules (docs/telemetry.md gives the reasons):
 6. A review clears no time for which a reading has arrived since it started.
 7. Flows that exclude the position overrule the report for good. So does an operation: a sensor's change to the other
    position that no flows refute, that is no chatter, and that follows no suppression.
+8. Flows can exclude "closed" at both ends of a branch, but at neither alone. A version that lacks both reports then
+   leaves its readings to a review, which applies both.
 
 For each version the caller runs `add_frame`, `add_statuses` and `add_analogs` as summaries arrive, `start_version`, and
 `add_verdict` after the estimate.
@@ -31,6 +33,7 @@ from gridtwin.model.frame import CrewReport, Evidence, StatusEvidence
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position
 from gridtwin.protocol.batch import MAX_CLOCK_LEAD_US, MAX_EVENT_TIME_US
 from gridtwin.telemetry.crew_reports.spans import Span, clip_spans, merge_spans, subtract_spans
+from gridtwin.telemetry.crew_reports.watches import NO_AREA
 from gridtwin.telemetry.layout import STATUS_LOOKBACK_US
 
 ReportId = tuple[int, int, int]
@@ -264,6 +267,11 @@ class ReportState(msgspec.Struct, array_like=True):
         if evidence_time_us > self.created_at_us and not self.overruled_at_us:
             self.overruled_at_us = min(as_of_us, evidence_time_us + MAX_READING_AGE_US)
             self.cursors, self.statuses, self.arrivals, self.unevaluated = {}, {}, [], {}
+
+    def require_review(self, as_of_us: int) -> None:
+        """Rule 8. No version clears the times of NO_AREA."""
+        span = as_of_us - MAX_READING_AGE_US - 1, as_of_us
+        self.unevaluated[NO_AREA] = merge_spans([*self.unevaluated.get(NO_AREA, ()), span])
 
     def start_review(self) -> None:
         self.overtaking = []

@@ -3,8 +3,7 @@
 import numpy as np
 
 from gridtwin.model.frame import NO_AGE_US, CrewReport, Evidence, Frame
-from gridtwin.model.sensors import Position
-from gridtwin.model.state import Label, Reason, State, ValueFlag
+from gridtwin.model.state import Reason, State, ValueFlag
 from gridtwin.model.system import System
 from gridtwin.model.validation import find_home_buses
 from gridtwin.telemetry.crew_reports.core import Outcome, Verdict
@@ -23,16 +22,8 @@ def ignore_report(frame: Frame, report: CrewReport) -> None:
     frame.breakers["evidence"][report.row] = report.evidence
 
 
-def find_verdict(
-    system: System,
-    area: int,
-    frame: Frame,
-    state: State,
-    report: CrewReport,
-    as_of_us: int,
-    is_far_end_closed: bool = False,
-) -> Verdict:
-    """`state` is the area's estimate from `frame`. `is_far_end_closed` stands for a report that may be withheld."""
+def find_verdict(system: System, area: int, frame: Frame, state: State, report: CrewReport, as_of_us: int) -> Verdict:
+    """`state` is the area's estimate from `frame`."""
     result, breaker = state.breakers[report.row], int(system.partition.breaker_start[area]) + report.row
     reason = int(result["reason"])
     if reason == Reason.INFERRED_FROM_FLOWS:
@@ -41,10 +32,6 @@ def find_verdict(
     if int(result["flags"]) & ValueFlag.CONFLICT.value and frame.breakers["evidence"][report.row] == Evidence.OVERRIDE:
         return Verdict(Outcome.EXCLUDED, as_of_us - _get_reading_age_us(system, area, frame, breaker))
     branches, branch = system.grid.branches, system.breakers.branch_index[breaker]
-    if is_far_end_closed and report.position == Position.CLOSED and reason == Reason.NO_EVIDENCE:
-        flows = state.branches[branch - system.partition.branch_start[area]]
-        if ((flows["reason"] == Reason.BREAKER_OPEN) & (flows["label"] == Label.OBSERVED)).any():
-            return Verdict(Outcome.EXCLUDED, as_of_us - _get_reading_age_us(system, area, frame, breaker))
     bus = (branches.to_bus_index if system.breakers.side[breaker] else branches.from_bus_index)[branch]
     bus_reason = int(state.buses["reason"][bus - system.partition.bus_start[area], 0])
     is_undecided = reason in (Reason.NO_FRAME, Reason.CONTRADICTED) or Reason.NOT_CONVERGED in (reason, bus_reason)

@@ -12,7 +12,7 @@ from gridtwin.arrays import BoolArray
 from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.log.client import ShardClient
 from gridtwin.log.head.manifest import Manifest
-from gridtwin.model.frame import CrewReport, Frame
+from gridtwin.model.frame import CrewReport, Evidence, Frame
 from gridtwin.model.sensors import Position
 from gridtwin.model.state import State
 from gridtwin.model.system import System
@@ -63,6 +63,8 @@ class _Tracked:
     slow_shards: set[int] = field(default_factory=set)
     """Their last summary failed or came too late, so no attempt waits for the next."""
     review: asyncio.Task[None] | None = None
+    is_branch_open: bool = False
+    """In the latest estimate, which lacked the report. One review stands for all successive such estimates."""
 
 
 class CrewReportTracker:
@@ -161,23 +163,29 @@ class CrewReportTracker:
         states: Mapping[int, State],
         unexplained_areas: Collection[int],
         has_frame: BoolArray,
+        list_unlocated_openings: Callable[[int], Collection[int]],
     ) -> None:
-        """`unexplained_areas` still search for an explanation of their readings. `has_frame` is for the whole grid."""
-        reports = self._list_reports(frames)
-        closed_ends = {
-            (item.area, report.breaker_key)
-            for item, _, report in reports
-            if report.position == Position.CLOSED and item.state.is_uncontested(report)
-        }
-        for item, frame, report in reports:
+        """`unexplained_areas` still search for an explanation of their readings. `has_frame` is for the whole grid.
+
+        `list_unlocated_openings` returns an area's breakers whose branch is open, with no report at either end.
+        """
+        for item, frame, report in self._list_reports(frames):
             if not (state := item.state).overruled_at_us and item.watch is not None:
-                is_far_end_closed = closed_ends.issuperset((item.area, report.breaker_key ^ side) for side in (0, 1))
-                verdict = find_verdict(
-                    self._system, item.area, frame, states[item.area], report, as_of_us, is_far_end_closed
-                )
+                verdict = find_verdict(self._system, item.area, frame, states[item.area], report, as_of_us)
                 if verdict.outcome == Outcome.NEUTRAL and item.area in unexplained_areas:
                     verdict = Verdict(Outcome.UNDECIDED)
                 state.add_verdict(verdict, as_of_us, [area for area in item.watch.analog_areas if has_frame[area]])
+                was_open, item.is_branch_open = (
+                    item.is_branch_open,
+                    (
+                        verdict.outcome == Outcome.NEUTRAL
+                        and report.position == Position.CLOSED
+                        and frame.breakers["evidence"][report.row] != Evidence.OVERRIDE
+                        and report.row in list_unlocated_openings(item.area)
+                    ),
+                )
+                if item.is_branch_open and not was_open:
+                    state.require_review(as_of_us)
                 self._schedule_review(item)
 
     def _schedule_review(self, item: _Tracked) -> None:
