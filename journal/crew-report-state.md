@@ -52,7 +52,7 @@ and a former shard are all the same case: the last 3 s of entries are in memory 
 **A version in which the report does not apply still evaluates flows.** My first draft counted only those that applied it. While a report was withheld for a review,
 new flows would then have become unevaluated as fast as the review cleared old ones, and a stuck sensor that was suppressed after an hour would have needed an hour's review. The estimator
 infers a position from flows without any report, so only one case needs more: on a branch without charging, flows exclude "closed at both ends" but neither end alone. A review therefore assumes
-the far end's report too, and a version tests two withheld ones against the branch's label. Without the former, `test_a_trip_late_in_a_replay_overrules_the_reports_at_both_ends` fails.
+the far end's report too, and a version that lacks both leaves such flows to a review (rule 8). Without the former, `test_a_trip_late_in_a_replay_overrules_the_reports_at_both_ends` fails.
 
 **A review needs its own kind of past state.** It applies the report without a proof, and estimates the branch's buses again. Otherwise hindsight withholds the position,
 as new against versions that withheld the report, and the review has no verdict. Its steps also end at each model change, because a state has only one model's sensors.
@@ -127,7 +127,7 @@ The marks in old logs are still read. The code is not shorter: about 1,950 lines
 | `known_bugs/test_crew_reports.py` (Q31, Q35, Q36, Q53, Q61, Q62, Q84) | They called deleted internals. Each ID now names a test of the behaviour in `test_crew_report_rules.py` |
 | `test_status_backfill`, `test_backfill_archive`, `test_evidence_fetch`, `test_report_confirmation`, `test_withheld_reports`, `test_late_flow_review`; one test each in `test_override_lists` and `test_move_recovery`, and two cases there | Deleted with their mechanisms. Their histories are in `test_crew_report_{rules,summaries}.py`, except the next rows |
 | `test_a_report_from_after_the_move_does_not_need_the_old_shard`, `test_a_report_with_complete_evidence_does_not_need_the_old_shard` | Overturned: a report is unknown while a former shard is down |
-| The crew report cases of `test_evidence.py` | A table no longer decides; moved to `test_crew_report_rules.py`. Chatter, an identity conflict and simultaneous disagreeing sensors left the report applied, and now dispute it. Only chatter has a test of its own |
+| The crew report cases of `test_evidence.py` | A table no longer decides; moved to `test_crew_report_rules.py`. Chatter, an identity conflict and simultaneous disagreeing sensors left the report applied, and now dispute it. Each has a test |
 | `test_crew_report_invariant.py` | It required "applies" exactly when no dispute existed. It now asserts safety, and the return of a correct report, since a late agreement settles nothing. The tests of logged statuses, and of the late end of chatter, went with them |
 | `test_overruling.py`, `test_late_evidence.py` | Now `test_crew_report_cluster.py` and `test_moved_reports.py`. They wait for versions instead of sleeping, and their limits of 4 to 25 s became the common timeout. `test_flows_that_arrive_late_overrule_only_a_wrong_report` is part of the Y210 test |
 | `test_an_override_reaches_the_frames_and_survives_a_restart` | The frame lists the report instead of applying it |
@@ -135,11 +135,36 @@ The marks in old logs are still read. The code is not shorter: about 1,950 lines
 
 ## What remains
 
-All by reading.
+Q110 to Q112 have expected failures; the rest is by reading.
 
-- A flow that a gateway's former shard stored with a time after the move is reviewed only once it has been forwarded. If a crash delays that by over 5 s, the report can apply until the copy arrives.
-- A conflicting copy of a flow, with good quality, does not revoke a confirmation; a flagged one does.
-- Timely flows that exclude only both reports of a tie branch are missed while both are withheld, and then end.
-- If the part with a state is lost for good, the state starts anew. A report that flows had overruled can then apply again after a newer agreement.
+- Q111: a flow that a gateway's former shard stored with a time after the move is reviewed only once it has been forwarded. If a crash delays that by over 5 s, the report can apply until the copy arrives.
+- Q110: a conflicting copy of a flow, with good quality, does not revoke a confirmation; a flagged one does. A summary cannot tell such a copy from any other reading of that time. Revoking on
+  all of them would withhold the report in every version, since live readings always arrive after a version with a later as-of time.
+- Q112: a clock correction logs the report again with the present time, which is after the readings that followed its true entry. That time is not stored, and 0.4.0 dated the copy in the same way.
+- Q113: if the part with a state is lost for good, the state starts anew. A report that flows had overruled can then apply again after a newer agreement.
+- Q114: summaries have no heartbeats, so late ones that confirm an on-change reading from before the report are no evidence.
 - After the upgrade, a report beside live flows that do not decide needs one past state for every 4 s since its entry. Entering it again is faster.
 - A switch without a sensor needs no status here, and a watch without points is covered at once. But overrides still name their breaker by a sensor, and a moved breaker's old state stays until the report expires.
+
+## Independent check
+
+On real processes with 120 buses, unless stated:
+
+| Trial | Result |
+|---|---|
+| Both ends of a tie without charging reported closed; it trips while both apply | Both overruled |
+| The same while both are withheld, and the flows end before the review | **Both applied again, as `closed`.** Fixed by rule 8 |
+| 90 correct reports from 90 operators at once; a killed worker; two killed log nodes; silence | Written in 0.6 s. All applied in each sampled version, and no breaker differed in the past states at and just after a version's time |
+| Late flows at every bus, with those 90 | All applied again within 16 s; none was overruled |
+| A stopped 0.4.0 cluster with a correct, a disputed, a disputed but suppressed, and two overruled reports, started with 0.5.0 | The same five positions after about 10 s, and all unknown until then; a stored answer was byte-identical |
+| The estimator alone: correct reports on 27 branches, applied or withheld, while P, P and Q, all meters of the end, or its whole gateway step to 0 | None of 270 histories overruled one |
+| A conflicting copy; a flow that is not forwarded (both in the simulation); a report under a wrong clock | Q110, Q111 and Q112 |
+
+**Rule 8.** The two ends watch the same sensors, so they are withheld together, and on a tie neither area knows of the other's report. The estimator now names the breakers whose branch is open
+with no report at either end. The first such version leaves its 5 s of readings to a review, which applies both reports. This replaced the test of the branch's label, which worked only within one area.
+Treating every such version as undecided would starve a correct report whose far end is open and has no sensor: readings would expire as fast as reviews clear them. The price is that two
+withheld reports within one area are overruled only once a history node has answered; both are unknown until then.
+
+**Changed tests.** The replacements assert as much as the old tests, with three remarks. The limits of 4 to 25 s were timeouts of waits, and stay at the common timeout. The identity conflict and the simultaneous
+disagreement had lost their tests, and now have `test_a_simultaneous_agreement_settles_no_dispute`. The withheld cases of `test_newer_flows_overrule_reports_although_they_do_not_tell_the_open_end`
+became `test_a_trip_overrules_the_reports_at_both_ends_while_they_are_withheld`, on real processes. The bodies of the deleted files of the marks' writers were not compared one by one.
