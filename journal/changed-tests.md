@@ -102,3 +102,14 @@ as costs of fixes: X52's unknown buses, and H9's later listing of a rejected sen
 ## Crew reports in 0.5.0
 
 They are listed in [crew-report-state.md](crew-report-state.md#changed-tests), and have not been reviewed yet.
+
+## Obsolete reproduction scripts in 0.5.0
+
+| Script | Why it no longer runs | Replacement |
+|---|---|---|
+| D4, D5 | An S3 server of one's own must be declared redundant (Y201). All three cases hold with `archive_is_redundant = true`. | `archive/test_s3.py`: `test_a_denied_read_does_not_count_as_damage`, `test_a_tls_error_within_a_body_is_an_outage`. They have no cluster, so only the scripts cover the live estimate and `accept-loss` in these faults. |
+| N201 | It waits for `served-manifest.json`, which is no longer written | `versions/test_confirmations.py`: `test_a_node_without_the_store_follows_the_newest_of_the_manifests_of_an_api_node` |
+| S2 `--variant last-version` | It expects a version while every log node is paused, and gets 503 | `versions/test_confirmations.py`: `test_a_head_that_cannot_be_confirmed_is_refused`; `cluster/test_unlogged_version.py` |
+| S25 `--object key` | It looks for `cluster.key` in clear in the backup | `archive/test_backup.py`: `test_a_damaged_file_is_restored_from_its_copy` |
+| N203 | It finds a digit by the former layout of `clock.json` | `ingest/test_spool_files.py`: `test_a_changed_digit_in_each_file_changes_no_reading` |
+| `check_upgrade.py` | The restore of a backup of 0.4.0 needs `credentials confirm` | The same script with that command; `tests/compatibility` |

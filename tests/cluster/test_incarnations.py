@@ -22,6 +22,7 @@ from gridtwin.runtime.config import EstimationConfig
 from gridtwin.runtime.config_file import load_config
 from tests.polling import TIMEOUT_S, retry_while_unavailable
 from tests.rollout.support import run_command, wait_until
+from tests.support.credentials import create_cluster_key_secrets
 
 LAYOUT = Layout(1, 0, worker_count=1, sequencer_count=1, api_count=1, history_count=0, whatif_count=0)
 ESTIMATION = EstimationConfig(version_interval_ms=200.0)
@@ -79,6 +80,39 @@ async def test_empty_disks_are_bootstrapped_once(small_system, tmp_path):
         await wait_for_log_states(cluster.config, ["empty"] * 3)
         assert "--confirm" in (await run_command("log", "accept-loss", config_path, 0))[1]
         await wait_for_log_states(cluster.config, ["incomplete"] * 3)
+
+
+async def test_a_reset_cluster_archives_below_its_own_incarnation_id(small_system, tmp_path):
+    """docs/storage.md has the administrator delete the earlier incarnation's directory of the archive."""
+    config_path = initialize_cluster(tmp_path, small_system, LAYOUT)
+    for _ in range(2):
+        shutil.rmtree(tmp_path / "data")
+        await require_command("cluster", "reset", config_path)
+        config = load_config(config_path)
+        assert config.log.archive_prefix == f"{config.incarnation_id}/"
+
+
+async def test_a_reset_of_an_earlier_release_names_the_step_that_makes_its_credentials_valid(small_system, tmp_path):
+    config_path = initialize_cluster(tmp_path, small_system, LAYOUT)
+    for name in ("data", "secrets"):
+        shutil.rmtree(tmp_path / name)
+    create_cluster_key_secrets(tmp_path / "secrets")
+    assert "gridtwin credentials confirm" in (await run_command("cluster", "reset", config_path))[1]
+    await require_command("credentials", "confirm", config_path)
+    shutil.rmtree(tmp_path / "data")
+    status, output = await run_command("cluster", "reset", config_path)
+    assert (status, "credentials confirm" in output) == (0, False), output
+
+
+async def test_a_reset_is_refused_while_nodes_run_on_other_machines(small_system, tmp_path):
+    config_path = initialize_cluster(tmp_path / "host", small_system, LAYOUT, estimation=ESTIMATION)
+    directory = shutil.copytree(tmp_path / "host", tmp_path / "administrator", ignore=shutil.ignore_patterns("data"))
+    with Supervisor(config_path) as cluster:
+        await asyncio.to_thread(cluster.wait_until_ready)
+        status, output = await run_command("cluster", "reset", directory)
+        assert (status, "still running: log-0-" in output) == (1, True), output
+        assert (directory / "cluster.toml").read_bytes() == config_path.read_bytes()
+        await require_command("backup", directory, tmp_path / "backup")
 
 
 async def test_members_that_outlast_a_restore_stop_until_their_own_store_returns(small_system, tmp_path):

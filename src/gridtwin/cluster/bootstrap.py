@@ -1,12 +1,11 @@
 """Formats the disks of a new cluster, once for each incarnation."""
 
 import asyncio
+import contextlib
 import math
 import time
 from collections.abc import Callable
 from pathlib import Path
-
-from msgspec.structs import replace
 
 from gridtwin.cluster.confirmation import carry_over_registry
 from gridtwin.cluster.durability import describe_shared_devices, find_shared_mount_point
@@ -18,10 +17,11 @@ from gridtwin.log.membership import get_initial_membership
 from gridtwin.runtime.authority import Authority
 from gridtwin.runtime.config import ClusterConfig
 from gridtwin.runtime.config_file import load_config, save_config
-from gridtwin.runtime.incarnation import create_incarnation_id, has_node_data, stamp_directory
+from gridtwin.runtime.incarnation import assign_incarnation_id, create_incarnation_id, has_node_data, stamp_directory
 from gridtwin.runtime.metadata_store import MetadataStore
 from gridtwin.runtime.rpc import RpcPool
 from gridtwin.runtime.secret_paths import SecretPaths
+from gridtwin.runtime.security import Security
 from gridtwin.runtime.tls_policy import is_loopback
 
 PERMIT_NAME = "bootstrap.pending"
@@ -38,7 +38,10 @@ def require_no_node_data(config: ClusterConfig) -> None:
     """Check the nodes' directories on this machine."""
     for node in config.nodes:
         if has_node_data(directory := (Path(config.data_directory) / node.name).resolve()):
-            raise InvalidInputError(f"{directory} is not empty; an existing cluster's data is never overwritten")
+            raise InvalidInputError(
+                f"{directory} is not empty; an existing cluster's data is never overwritten. To give it up, stop the "
+                f"nodes, and move their directories out of {directory.parent}"
+            )
 
 
 def prepare_first_start(config_path: Path) -> None:
@@ -57,24 +60,31 @@ def prepare_first_start(config_path: Path) -> None:
 
 
 def describe_first_start(config_path: Path) -> str:
-    directory = config_path.parent
-    if is_on_one_machine(config := load_config(config_path)):
+    directory, config, warning = config_path.parent, load_config(config_path), ""
+    if SecretPaths.from_config(config).unconfirmed_registries.exists():
+        warning = f"No credential is valid until you run: gridtwin credentials confirm {directory}\n"
+    if is_on_one_machine(config):
         memberships = (get_initial_membership(config, shard) for shard in range(config.total_shard_count))
         found = [find_shared_mount_point(config, item.members, config.nodes[0].host) for item in memberships]
-        warning = f"{describe_shared_devices(filter(None, found), math.inf)}\n" if any(found) else ""
+        warning += f"{describe_shared_devices(filter(None, found), math.inf)}\n" if any(found) else ""
         return f"{warning}Start it with: gridtwin cluster up {directory}"
     return (
-        f"For each host: gridtwin cluster export-host {directory} HOST --output DIRECTORY\n"
+        f"{warning}For each host: gridtwin cluster export-host {directory} HOST --output DIRECTORY\n"
         f"Start the hosts, and then run once: gridtwin cluster bootstrap {directory}"
     )
 
 
-def reset_cluster(config_path: Path) -> None:
+async def reset_cluster(config_path: Path) -> None:
     """Begin a new incarnation without any history, with the same nodes, first model and credentials."""
     require_no_node_data(config := load_config(config_path))
     Authority(SecretPaths.from_config(config))  # Refuses a host's directory before anything is changed.
+    with contextlib.closing(RpcPool(Security.from_config(config))) as peers:
+        if statuses := await fetch_log_statuses(config.get_nodes("log"), peers):
+            raise InvalidInputError(
+                f"these log nodes are still running: {', '.join(sorted(statuses))}; stop every host before a reset"
+            )
     # The loaded configuration has absolute paths, which would not be valid on other machines.
-    save_config(replace(read_toml(config_path, ClusterConfig), incarnation_id=create_incarnation_id()), config_path)
+    save_config(assign_incarnation_id(read_toml(config_path, ClusterConfig), create_incarnation_id()), config_path)
     carry_over_registry(load_config(config_path))
     prepare_first_start(config_path)
 

@@ -82,7 +82,7 @@ class LogNodeStatus(msgspec.Struct):
             return (
                 f"its disk is empty, and it waits for members of shard={self.former_shard} that have data; start them. "
                 "For a new cluster, run `gridtwin cluster bootstrap`; if their disks are lost too, "
-                "`gridtwin log accept-loss`"
+                "`gridtwin log accept-loss`; if all data is lost, `gridtwin restore` or `gridtwin cluster reset`"
             )
         absent = " and ".join(self.absent_names)
         if absent and self.state in ("recovering", "incomplete"):

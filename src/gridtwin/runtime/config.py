@@ -89,8 +89,8 @@ class LogConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_de
     """Whether the archive survives the loss of a disk; by default, only S3 without `archive_endpoint_url` does.
     Without that or a mirror, no local copy is deleted."""
     archive_prefix: str = ""
-    """Precedes the key of each archived segment. `gridtwin restore` sets it, so that the restored cluster and the
-    earlier one never delete each other's objects. Never edit it."""
+    """Precedes the key of each archived segment. `restore` and `cluster reset` set it, so that the new incarnation
+    and the earlier one never delete each other's objects. Never edit it."""
     archive_after_s: float = 86400.0
     retention_s: float | None = None
     """Readings, versions and answers are deleted for good at this age, in the archive too. Without it, never."""

@@ -3,10 +3,12 @@
 import secrets
 from pathlib import Path
 
+from msgspec.structs import replace
 from xxhash import xxh32_hexdigest
 
 from gridtwin.errors import InvalidInputError
 from gridtwin.files import RESTORE_TOKEN_NAME, write_file_atomically
+from gridtwin.runtime.config import ClusterConfig
 
 _RANDOM_DIGIT_COUNT = 16
 _STAMP_PREFIX = "incarnation-"
@@ -15,6 +17,11 @@ _STAMP_PREFIX = "incarnation-"
 def create_incarnation_id(origin: bytes = b"") -> str:
     """Return random digits, and a checksum of them and `origin`, which identifies the restored snapshot."""
     return _append_checksum(secrets.token_hex(_RANDOM_DIGIT_COUNT // 2), origin)
+
+
+def assign_incarnation_id(config: ClusterConfig, incarnation_id: str) -> ClusterConfig:
+    """Return the configuration of a later incarnation, which shares no directory of the archive with earlier ones."""
+    return replace(config, incarnation_id=incarnation_id, log=replace(config.log, archive_prefix=f"{incarnation_id}/"))
 
 
 def has_origin(incarnation_id: str, origin: bytes) -> bool:
