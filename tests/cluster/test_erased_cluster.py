@@ -18,7 +18,7 @@ async def test_clients_of_an_erased_cluster_fail_instead_of_mixing_two_histories
         cluster.processes.stop([node.name for node in cluster.nodes])
         for node in cluster.nodes:
             cluster.wipe_node(node.name, restart=False)
-        await reset_cluster(cluster.config_path)
+        asyncio.run(reset_cluster(cluster.config_path))
         cluster.processes.start([node.name for node in cluster.nodes])
         cluster.wait_until_ready()
 

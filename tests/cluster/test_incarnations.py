@@ -69,6 +69,8 @@ async def test_empty_disks_are_bootstrapped_once(small_system, tmp_path):
         assert (status, output.count("gridtwin cluster bootstrap")) == (1, 3)
         await require_command("cluster", "bootstrap", config_path)
         assert await fetch_version(config_path) >= 1
+        # Later versions would cease to name the lost blobs, of which nothing else tells the formatted members.
+        cluster.processes.stop([node.name for node in cluster.config.get_nodes("worker")])
         log_names = [node.name for node in cluster.config.get_nodes("log")]
         for name in log_names:
             cluster.wipe_node(name, restart=False)
