@@ -6,16 +6,17 @@ from pathlib import Path
 
 import msgspec
 
-from gridtwin.backup.secret_files import find_backup_key, is_secret_name, restore_secret_files
+from gridtwin.backup.secret_files import Report, find_backup_key, is_secret_name, recover_registry, restore_secret_files
 from gridtwin.backup.snapshots import Backup
 from gridtwin.cluster.initialization import require_empty_directory, sync_tree
 from gridtwin.errors import NotFoundError
 from gridtwin.files import write_file_atomically
 from gridtwin.runtime.config import ClusterConfig
 from gridtwin.runtime.config_file import CONFIG_FILE_NAME, save_config
+from gridtwin.runtime.secret_paths import SecretPaths
 
 
-def recover_directory(backup: Backup, directory: Path, key_paths: Sequence[Path]) -> None:
+def recover_directory(backup: Backup, directory: Path, key_paths: Sequence[Path], report: Report) -> None:
     """The incarnation stays the same. Its registry may be old, but each command takes the newest from the cluster."""
     if (found := backup.find_complete_snapshot(backup.find_last_number())) is None:
         raise NotFoundError(f"{backup.location} holds no complete backup")
@@ -31,6 +32,7 @@ def recover_directory(backup: Backup, directory: Path, key_paths: Sequence[Path]
             if name != CONFIG_FILE_NAME and not is_secret_name(name):
                 (directory / name).parent.mkdir(mode=0o700, parents=True, exist_ok=True)
                 write_file_atomically(directory / name, backup.read_file(checksum))
+        recover_registry(backup, SecretPaths(directory / "secrets"), config.incarnation_id, report)
         sync_tree(directory)
     except BaseException:
         for path in directory.iterdir():

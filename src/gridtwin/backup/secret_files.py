@@ -26,7 +26,7 @@ from gridtwin.runtime.certificates import certify_nodes, retire_certificates
 from gridtwin.runtime.cluster_key import delete_cluster_keys
 from gridtwin.runtime.config import ClusterConfig
 from gridtwin.runtime.credential_records import CredentialRecord
-from gridtwin.runtime.registry import BackupTarget, Registry, SignedRegistry, read_registry
+from gridtwin.runtime.registry import BackupTarget, Registry, SignedRegistry, read_registry, save_registry
 from gridtwin.runtime.secret_paths import SecretPaths
 
 ENCRYPTED_SUFFIX = ".encrypted"
@@ -133,13 +133,8 @@ def restore_credentials(
     paths = SecretPaths.from_config(config)
     ca_certificate = read_certificate(paths.ca_certificate)
     candidates = _find_candidates(backup, config, records, report)
-    recorded, is_complete = [], True
-    for path in KeyDirectory(ca_certificate).list_registry_paths():
-        try:
-            recorded += [signed.registry] if (signed := read_registry(path, ca_certificate)) else []
-        except InvalidInputError as error:
-            report(f"warning: {error}")
-            is_complete = False
+    signed_registries, is_complete = _read_recorded_registries(ca_certificate, report)
+    recorded = [signed.registry for signed in signed_registries]
     registry, withdrawn = select_registry(candidates := candidates + recorded)
     paths.registry.unlink(missing_ok=True)
     retire_certificates(paths)
@@ -162,23 +157,52 @@ def restore_credentials(
         )
 
 
+def recover_registry(backup: Backup, paths: SecretPaths, incarnation_id: str | None, report: Report) -> None:
+    """Replace the snapshot's registry by the newest that the backup or the key directory has for `incarnation_id`."""
+    ca_certificate = read_certificate(paths.ca_certificate)
+    recorded, _ = _read_recorded_registries(ca_certificate, report)
+    for signed in *_read_appended_registries(backup, ca_certificate, report), *recorded:
+        if signed.registry.incarnation_id == incarnation_id:
+            save_registry(signed, paths.registry, ca_certificate)
+            delete_cluster_keys(paths)
+
+
 def describe_registry(registry: Registry) -> str:
     return f"those of {format_time(registry.signed_us)}" if registry.number else "those of the time of the backup"
+
+
+def _read_appended_registries(backup: Backup, ca_certificate: x509.Certificate, report: Report) -> list[SignedRegistry]:
+    """Return the last READ_REGISTRY_COUNT intact ones, the newest first."""
+    registries = []
+    for key, data in backup.read_registries():
+        try:
+            registries.append(SignedRegistry(data, ca_certificate))
+        except InvalidInputError as error:
+            report(f"warning: {key} of the backup is skipped: {error}")
+        if len(registries) == READ_REGISTRY_COUNT:
+            break
+    return registries
+
+
+def _read_recorded_registries(ca_certificate: x509.Certificate, report: Report) -> tuple[list[SignedRegistry], bool]:
+    """Return those of this machine's key directory, and whether all of them are intact."""
+    registries, is_complete = [], True
+    for path in KeyDirectory(ca_certificate).list_registry_paths():
+        try:
+            registries += [signed] if (signed := read_registry(path, ca_certificate)) else []
+        except InvalidInputError as error:
+            report(f"warning: {error}")
+            is_complete = False
+    return registries, is_complete
 
 
 def _find_candidates(
     backup: Backup, config: ClusterConfig, records: Sequence[CredentialRecord], report: Report
 ) -> list[Registry]:
     """The first is of the incarnation that has last written to the backup."""
-    paths, candidates = SecretPaths.from_config(config), []
+    paths = SecretPaths.from_config(config)
     ca_certificate = read_certificate(paths.ca_certificate)
-    for key, data in backup.read_registries():
-        try:
-            candidates.append(SignedRegistry(data, ca_certificate).registry)
-        except InvalidInputError as error:
-            report(f"warning: {key} of the backup is skipped: {error}")
-        if len(candidates) == READ_REGISTRY_COUNT:
-            break
+    candidates = [signed.registry for signed in _read_appended_registries(backup, ca_certificate, report)]
     if (signed := read_registry(paths.registry, ca_certificate)) is not None:
         candidates.append(signed.registry)
     return candidates + read_candidates(paths) or [convert_cluster_key(config, records) or Registry(None)]

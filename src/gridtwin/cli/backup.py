@@ -118,7 +118,7 @@ def recover_administrator_directory(
     """Recreate only the administrator's directory from a backup, for a cluster that is still running."""
     from gridtwin.backup.administrator_directory import recover_directory
 
-    recover_directory(_open_backup(location, endpoint_url), directory.absolute(), key_file or ())
+    recover_directory(_open_backup(location, endpoint_url), directory.absolute(), key_file or (), typer.echo)
     typer.echo(f"Wrote {directory}. Compare its cluster.toml with a host's, and then run `gridtwin backup`.")
 
 

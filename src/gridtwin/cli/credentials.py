@@ -98,9 +98,10 @@ def revoke_credential(
         raise InvalidInputError(f"host={name!r} is the cluster's only one, so revoking it would stop every node")
 
     def revoke_host(registry: "Registry") -> "Registry":
-        if not name or not (serials := read_issued_serials(paths).get(name)):
+        serials = read_issued_serials(paths).get(name, ()) if name else ()
+        if not serials and all(node.host != name for node in config.nodes):
             raise NotFoundError(f"no certificate was issued to host={name!r}")
-        return registry.revoke_serials(serials)
+        return registry.revoke_host(name, serials)
 
     def revoke_subject(registry: "Registry") -> "Registry":
         if subject not in registry.entries:

@@ -86,6 +86,8 @@ class Registry(msgspec.Struct, frozen=True):
     revocation_list: bytes = b""
     """`revoked_serials` as a CRL, for etcd."""
     backup_target: BackupTarget | None = None
+    host_generations: Mapping[str, int] = {}
+    """A host's certificates of a lower generation are revoked, also those whose serial numbers are not known."""
 
     @property
     def order(self) -> tuple[int, int]:
@@ -120,6 +122,10 @@ class Registry(msgspec.Struct, frozen=True):
 
     def revoke_serials(self, serials: Iterable[int | str]) -> "Registry":
         return replace(self, revoked_serials=self.revoked_serials.union(map(str, serials)))
+
+    def revoke_host(self, host: str, known_serials: Iterable[int]) -> "Registry":
+        generations = {**self.host_generations, host: self.host_generations.get(host, 0) + 1}
+        return replace(self.revoke_serials(known_serials), host_generations=generations)
 
     def has_withdrawn(self, entry: Entry) -> bool:
         """Return whether this registry has reached the generation of `entry`, which is another's, and refuses it."""

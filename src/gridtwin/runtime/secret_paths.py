@@ -37,7 +37,7 @@ class SecretPaths:
 
     @property
     def issued_serials(self) -> Path:
-        """Of every certificate that a host has been given, so that all of them can be revoked."""
+        """Of every certificate that a host has been given, for the revocation list of etcd."""
         return self.directory / "issued.json"
 
     @property

@@ -13,7 +13,7 @@ from cryptography.hazmat.primitives.serialization import Encoding
 
 from gridtwin.errors import AuthenticationError, InvalidInputError
 from gridtwin.runtime.authority import create_signature, read_certificate, read_private_key
-from gridtwin.runtime.certificates import Identity, certify_nodes, format_incarnation, parse_identity
+from gridtwin.runtime.certificates import Identity, certify_nodes, format_incarnation, is_revoked, parse_identity
 from gridtwin.runtime.cluster_key import read_cluster_keys
 from gridtwin.runtime.config import Address, ClusterConfig, NodeConfig
 from gridtwin.runtime.credential_verifier import CredentialVerifier
@@ -108,7 +108,7 @@ class Security:
         return identity
 
     def is_certificate_revoked(self, certificate: x509.Certificate) -> bool:
-        return str(certificate.serial_number) in self.credentials.registry.revoked_serials
+        return is_revoked(certificate, self.credentials.registry)
 
     def get_node_server_context(self, address: Address) -> ssl.SSLContext | None:
         return self._node_server_context if requires_tls(self._tls, address) else None
