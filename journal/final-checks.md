@@ -59,7 +59,7 @@ held-out networks, and were looked at in detail; only the unused ones say anythi
 **Checkpoints.** Storing every cell with a widened sigma took 0.43 MB for each version of `normal.toml`, and 1.2 MB in a storm. Only the doubts over 5 MW
 or 0.01 pu are stored now, a median of 37 kB in the storm. The version's state stands in for the rest. Its widened sigmas also enter the new worker's lag term, so they
 decay over seconds instead of ending with the next reading. The new data are sections after the content of format 1, not a format 2, because workers
-are upgraded before history nodes, and those of 0.4.0 refuse another format.
+were then upgraded before history nodes, and those of 0.4.0 refuse another format. `cluster restart` has since [reversed that order](incarnations.md#independent-check).
 
 **Past states** get the two rules that need no history. The other two would widen every value that a late reading revises, and the
 [test against the surrounding versions](past-states.md) is their stronger form. That test had three gaps:
