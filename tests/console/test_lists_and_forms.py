@@ -137,6 +137,8 @@ def test_a_what_if_shows_lost_generation_bounds_and_what_only_a_variant_violates
         variant = {"description": "generator 7 offline", "lost_mw": 50, "violations": [violation]}
         result["outcome_range"] = {"min_lost_mw": 0, "max_lost_mw": 50, "variants": [variant]}
         result["assumed_units"] = [{"generator_id": 7, "status": "online", "source": "model", "is_relevant": True}]
+        supplying = {"id": "cb-supply", "position": "closed", "source": "de_energized_bus", "is_relevant": True}
+        result["assumed_breakers"] = [supplying]
         result["near_pickups"] = [{"branch_id": branch_id, "pickup_percent": 96}]
         bounds = {"min_p_from_mw": 10, "max_p_from_mw": 90, "max_loading_percent": None}
         result["flow_bounds"] = [{"branch_id": branch_id, **bounds}]
@@ -150,6 +152,7 @@ def test_a_what_if_shows_lost_generation_bounds_and_what_only_a_variant_violates
     expect(outcome).to_contain_text(re.compile(r"Generation lost[\d.]+ MW"))
     expect(outcome).to_contain_text(re.compile("and more limits are violated.*generator 7 offline: 50.0 MW.*133 %"))
     expect(outcome).to_contain_text("Generator 7: online (model)")
+    expect(outcome).to_contain_text("cb-supply: closed (supplies an energized bus)")
     expect(get_section(page, "Generators lost at the end")).to_contain_text(f"Generator {generators.id[row]}tripped")
     expect(get_section(page, "Near their relay's pickup")).to_contain_text("96 %")
     expect(get_section(page, "Undetermined flows at the end")).to_contain_text("10.0 to 90.0 MW")

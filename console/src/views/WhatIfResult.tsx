@@ -34,10 +34,10 @@ function listAssumedInputs(model: GridModel, result: Result): string[] {
   const describe = <T extends object>(items: T[] | undefined, format: (item: T) => string) =>
     (items ?? []).map((item) => ({ text: format(item), isDistant: "is_relevant" in item && !item.is_relevant }));
   return [
-    ...describe(
-      result.assumed_breakers,
-      ({ id, position, source }) => `${getName("breaker", id)}: ${position} (${formatCode(source)})`,
-    ),
+    ...describe(result.assumed_breakers, ({ id, position, source }) => {
+      const isSupplying = source === "de_energized_bus" && position === "closed";
+      return `${getName("breaker", id)}: ${position} (${isSupplying ? "supplies an energized bus" : formatCode(source)})`;
+    }),
     ...describe(
       result.assumed_branch_ends,
       ({ branch_id, side, position }) => `${getName("branch", branch_id)}, ${side} end: ${position}`,

@@ -60,7 +60,7 @@ def _describe_positions(
     result: wire.WhatIfResult, system: System, case: Case, assumed: Assumptions, is_relevant: BoolArray
 ) -> None:
     def describe_end(end: tuple[int, int]) -> tuple[Any, Any, bool]:
-        source = "model" if case.is_closed[end] == model_status[end] else "energized_bus"
+        source = "model" if case.is_closed[end] == model_status[end] else "de_energized_bus"
         source = "last_report" if assumed.is_end_reported[end] else source
         source = "de_energized_bus" if assumed.is_end_isolating[end] else source
         return "closed" if case.is_closed[end] else "open", source, bool(is_relevant[end])

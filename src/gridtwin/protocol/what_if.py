@@ -110,7 +110,8 @@ class Island(msgspec.Struct):
 class AssumedBreaker(msgspec.Struct):
     id: str
     position: Literal["open", "closed"]
-    source: Literal["last_report", "model", "de_energized_bus", "energized_bus"]
+    source: Literal["last_report", "model", "de_energized_bus"]
+    """`de_energized_bus`: open, to isolate such a bus, or closed, because an energized bus would otherwise be one."""
     is_relevant: bool
 
 
@@ -120,7 +121,7 @@ class AssumedBranchEnd(msgspec.Struct):
     branch_id: int
     side: Literal["from", "to"]
     position: Literal["open", "closed"]
-    source: Literal["model", "de_energized_bus", "energized_bus"]
+    source: Literal["model", "de_energized_bus"]
     is_relevant: bool
 
 
