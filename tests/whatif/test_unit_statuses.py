@@ -8,9 +8,9 @@ import pandapower
 import pytest
 
 from gridtwin.contingency import statuses, study
-from gridtwin.model.state import SettingKind
+from gridtwin.model.state import Reason, SettingKind
 from tests.model.support import create_settings
-from tests.whatif.cases import get_loss_range, run_actions
+from tests.whatif.cases import get_loss_range, hide_buses, run_actions
 from tests.whatif.networks import create_network, estimate_network, get_final_flow, solve_network
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -229,3 +229,28 @@ def test_a_load_that_the_model_lacks_is_not_zero_within_its_sigma(tmp_path):
     system.grid.buses.load_p_mw[:], system.grid.buses.is_zero_injection[:] = 0, system.grid.buses.id == UNIT_BUS
     widen_injection_sigmas(system, state, 25)
     assert run_actions(system, state, [("lose_branch", 2)]).lost_mw == pytest.approx(20, abs=0.1)
+
+
+@pytest.mark.parametrize("source", ["online_unit", "unmonitored_unit", "external_grid"])
+def test_a_report_of_an_outage_hides_no_source_that_may_run(tmp_path, source):
+    """Buses 2 and 3 are an island with 20 MW of load, and the failed inputs of their gateway report it dead."""
+    net = create_network(4, (0, 1), (2, 3))
+    pandapower.create_ext_grid(net, 0)
+    pandapower.create_loads(net, [1, 3], 20, 2)
+    if source == "external_grid":
+        pandapower.create_ext_grid(net, 2)
+    else:
+        pandapower.create_gen(net, 2, 20, max_p_mw=50, slack=True, **Q_LIMITS)
+    system, state = estimate_network(tmp_path, net)
+    is_hidden = system.grid.buses.id >= 2
+    (unit_id,) = system.grid.generators.id[is_hidden[system.grid.generators.bus_index]]
+    hide_buses(system, state, is_hidden)
+    state.energized["reason"][is_hidden] = Reason.REPORTED_DEAD
+    if source == "online_unit":
+        state = publish_status(system, state, unit_id, True)
+    result = run_actions(system, state, [("lose_substation", "B1"), ("lose_substation", "B3")])
+    if source == "online_unit":
+        assert (result.assumed_units, result.lost_mw) == ([], pytest.approx(40, abs=TOLERANCE_MW))
+    else:
+        assert [(item.generator_id, item.status) for item in result.assumed_units] == [(unit_id, "offline")]
+        assert get_loss_range(result) == pytest.approx((20, 40), abs=TOLERANCE_MW)

@@ -114,7 +114,7 @@ def classify_units(
 ) -> UnitStatuses:
     """`grid` is `model` with `settings`, which has a row for each monitored status.
 
-    `island` and `is_assumed_dead` have an item for each bus. No unit runs at such a bus.
+    `island` and `is_assumed_dead` have an item for each bus. At such a bus, only a unit that is known to be online runs.
     """
     cells, resolution_mw = state.buses[:, 2:4], POWER_RESOLUTION_PU * grid.base_mva
     error_mva = OUTPUT_SIGMAS * cells["sigma"].astype(np.float64)
@@ -132,7 +132,7 @@ def classify_units(
     is_external = (generators.max_p_mw >= UNLIMITED_MW) & grid.buses.is_slack[bus]
     # An external grid is the rest of the network, which only a sensor can show to be absent.
     is_known = is_dead | np.isin(rows, published_rows)
-    is_known |= is_external & is_expected & ~np.isin(rows, statuses["element_index"])
+    is_known |= is_external & is_expected & ~np.isin(rows, statuses["element_index"]) & ~is_assumed_dead[bus]
 
     is_terminal = generators.dc_line_number > 0
     capacity_mw = np.fmax.reduce([generators.p_mw, generators.max_p_mw, generators.rating_mw]).clip(0, UNLIMITED_MW)
@@ -149,7 +149,7 @@ def classify_units(
     size_mw = proven.sum_by_bus(np.maximum(capacity_mw * (capacity_mw < UNLIMITED_MW), np.abs(generators.p_mw)))
     noise_mva = np.minimum(error_mva[bus], np.where(size_mw > 0, MAX_NOISE_FRACTION * size_mw, np.inf)[:, None])
     expected = replace(proven, export_mw=export_mw[bus] - noise_mva[:, 0], capacity_mw=capacity_mw)
-    is_running = (is_expected | is_required) & ~is_assumed_dead[bus]
+    is_running = (is_expected | is_required) & (is_known | ~is_assumed_dead[bus])
     has_no_output = _find_units_without_output(grid, expected, is_running, cells["value"][bus], noise_mva)
     is_running &= is_known | ~has_no_output
     is_running &= is_known | ~_find_stopped_terminals(grid, expected, is_running)
