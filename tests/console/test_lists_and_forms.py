@@ -39,18 +39,28 @@ def test_new_events_come_first_under_a_resting_pointer_and_are_announced_under_a
         body = {"as_of": groups[0]["last_event_time"], "group_count": 2, "groups": groups[:2]}
         route.fulfill(json=body, headers=CORS_HEADERS)
 
+    def read_row_offset():
+        """It is relative to the list's caption, because a warning of stale data moves both on a loaded machine."""
+        return events.get_by_text("in the 10 min").evaluate(
+            """(caption) => Math.round(
+                caption.parentElement.querySelector(".row").getBoundingClientRect().y
+                - caption.getBoundingClientRect().y
+            )"""
+        )
+
     page.route(re.compile("/v1/history/breaker-events"), serve_events)
     open_tab(page, "Events")
     events = get_section(page, "Breaker events")
     events.locator(".row").first.hover()
-    box, event_count = events.locator(".row").first.bounding_box(), len(groups)
+    offset, event_count = read_row_offset(), len(groups)
     wait_until(lambda: page.title() and len(groups) >= event_count + 2)
     wait_until(lambda: f"event-{len(groups) - 1}" in events.locator(".row").first.inner_text())
-    assert events.locator(".row").first.bounding_box()["y"] == box["y"]
+    assert read_row_offset() == offset
 
     def is_announced():
-        for offset in (10, 20):
-            page.mouse.move(box["x"] + offset, box["y"] + 10)
+        box = events.locator(".row").first.bounding_box()
+        for x in (10, 20):
+            page.mouse.move(box["x"] + x, box["y"] + 10)
         return events.get_by_text("new at the end").is_visible()
 
     wait_until(is_announced)

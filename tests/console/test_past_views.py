@@ -37,6 +37,8 @@ def test_a_time_in_a_gap_between_versions_shows_the_grid_at_that_time(page, fiel
             supervisor.pause_node(name)
         expect(get_status(page)).to_contain_text("STALE")
         field.open_branches([])
+        sample_count = field.sample_count + 2 * len(system.sensors.gateway_id)
+        wait_until(lambda: field.sample_count >= sample_count)
         requested_s = math.ceil(time.time()) + 4
         wait_until(lambda: time.time() > requested_s + 1)
     finally:

@@ -2,6 +2,7 @@
 
 import re
 import subprocess
+from urllib.parse import urlsplit
 
 import numpy as np
 import pyarrow.csv
@@ -25,8 +26,11 @@ from tests.console.pages import (
     silence_all_gateways,
     wait_until_known,
 )
-from tests.polling import wait_until
+from tests.polling import TIMEOUT_S, wait_until
 from tests.rollout.support import save_model
+
+OUTAGE_TIMEOUT_S = 30
+"""`OUTAGE_TIMEOUT_MS` of console/src/actions/whatIf.ts."""
 
 
 def test_alarm_is_shared_outlasts_an_outage_and_leaves_a_trace(page, field, system, open_page):
@@ -182,24 +186,36 @@ def test_trend_has_a_band_and_a_gap_and_exports(page, field, system):
 
 def test_what_if_survives_the_loss_of_its_api_node(page, supervisor):
     freeze_normal_version(page)
-    api_name, worker_name = (supervisor.config.get_nodes(role)[0].name for role in ("api", "whatif"))
+    api_names = {node.public_address.port: node.name for node in supervisor.config.get_nodes("api")}
+    worker_name, killed_names = supervisor.config.get_nodes("whatif")[0].name, []
 
     def kill_api_node(route):
-        """The node accepts the job, and dies before the page learns of it."""
-        route.fetch()
-        supervisor.kill_node(api_name, restart=False)
+        """The node accepts the job, and dies with the job's worker before the page learns of it."""
+        if killed_names:
+            route.continue_()
+            return
+        killed_names.append(api_names[urlsplit(route.request.url).port])
+        route.fetch(timeout=1000 * TIMEOUT_S)
+        supervisor.kill_node(killed_names[0], restart=False)
         supervisor.kill_node(worker_name)
         route.abort()
 
-    port = supervisor.config.get_node(api_name).public_address.port
-    page.route(re.compile(rf":{port}/v1/what-ifs$"), kill_api_node, times=1)
-    other_name = supervisor.config.get_nodes("api")[1].name
-    supervisor.kill_node(other_name)  # The page now prefers the first node.
+    page.route(re.compile("/v1/what-ifs$"), kill_api_node)
+    # The page retries for OUTAGE_TIMEOUT_S by this clock, and a loaded machine can take longer to restart the worker.
+    page.evaluate(
+        """(rate) => {
+            const readClock = performance.now.bind(performance), startMs = readClock();
+            performance.now = () => startMs + rate * (readClock() - startMs);
+        }""",
+        OUTAGE_TIMEOUT_S / TIMEOUT_S,
+    )
     try:
         run_what_if(page, TRIGGER_NAME, "What if it trips?")
         expect(get_section(page, "Spread")).to_contain_text(WEAK_NAME)
+        assert killed_names
     finally:
-        supervisor.start_node(api_name)
+        for name in killed_names:
+            supervisor.start_node(name)
         supervisor.wait_until_ready()
 
 
