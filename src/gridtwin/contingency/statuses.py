@@ -114,7 +114,7 @@ def classify_units(
 ) -> UnitStatuses:
     """`grid` is `model` with `settings`, which has a row for each monitored status.
 
-    `island` and `is_assumed_dead` have an item for each bus. At such a bus, only a unit that is known to be online runs.
+    `island` and `is_assumed_dead` have an item for each bus. Only units known to be online run at such a bus.
     """
     cells, resolution_mw = state.buses[:, 2:4], POWER_RESOLUTION_PU * grid.base_mva
     error_mva = OUTPUT_SIGMAS * cells["sigma"].astype(np.float64)
