@@ -67,7 +67,18 @@ Model-run use in a browser found that several of the fixes above had moved a fau
 | U215 | A click on the map discarded a crew report | The text was in the form | It is in the store until it is sent, and a banner leads back to it |
 | U218 | Three steps back moved one minute | Each started from the displayed time | They start from the requested one |
 
-A step of a what-if now names why it sheds load (U217). Cancelling a job keeps the view, and any wait can be stopped (U216); that has no test.
+A step of a what-if now names why it sheds load (U217). Cancelling a job keeps the view, and any wait can be stopped (U216).
 
 **Changed tests.** The test that "only new evidence is a revision" expected U205. It now requires at least the voltages that the API shows as having become known or unknown.
 One section's title and one selector changed. `test_a_line_with_a_flow_is_not_drawn_as_open` read a live view once, and failed once at a load average above 100; it now waits for its condition.
+
+## Independent check
+
+Six browser tests had failed in a run on a busy machine, and load was not the cause. In five, the test gateways sent exact zeros, which no longer prove an outage. In the sixth, provenance took a
+status from a rebuilt frame, which still conflicted with an overruled crew report. Both causes had been fixed since.
+
+`test_what_if_survives_the_loss_of_its_api_node` did depend on load: it failed in one of two runs with four clusters on three cores. The page retries for 30 s, and the test restarted the only worker and the
+only other API node within them. It now kills the node that receives the request, asserts that it did, and slows the page's clock to a quarter. Four runs at once passed, three of them in 37 to 49 s.
+U201's test compared absolute positions, which a STALE banner moves, and U204's assumed that the gateways sample within 4 s. U216 has a test now.
+
+The changed test of revisions asserts nothing if no voltage changes its label; U205's own test covers that case. The other changes are as strict as before.

@@ -91,3 +91,13 @@ Nearly every such job has a relevant unknown unit, and so a fourth cascade; buil
 | `test_a_variant_has_the_outcome_of_a_cascade_on_its_inputs` | The variant also changes lost outputs (U206), and so does its reference |
 | `test_a_unit_that_runs_although_the_model_has_it_out_of_service_can_be_lost` | Its export proves the status, so it is no assumption. The test asserts the lost unit instead |
 | `test_the_model_of_a_cluster_that_has_no_parameters_for_it` | Deleted with the client's fallback for clusters of 0.2.0 |
+
+## Independent check
+
+| Tried | Result |
+|---|---|
+| `OperatorClient` 0.4.0 against a running cluster: every query, export, override, alarm command and what-if, in a normal, a reported-dead, a de-energized and a partly silent state | All decoded |
+| The JSON schemas of both releases, field by field | The new source `energized_bus` made 0.4.0's client and API nodes reject the whole result. Such an end now has `de_energized_bus`, and its position tells the two cases apart. A test pins every enumeration of 0.4.0 |
+| An island that is reported dead, lost together with a live bus | A unit that the version had online was stopped, and so was an external grid. Neither was listed or varied: 20 MW lost of a true 40. The known status now wins, and the external grid is a listed assumption |
+
+The changed tests are as strict as before, or stricter. The replacement of Z78's asserts a bound instead of a value within 5 MW, which no reading determines.

@@ -11,6 +11,7 @@ from tests.console.pages import (
     click_button,
     fill_crew_report,
     freeze_normal_version,
+    freeze_version,
     get_alarm,
     get_breaker_id,
     get_section,
@@ -136,6 +137,34 @@ def test_a_linked_what_if_keeps_its_actions_and_its_mode_when_it_is_extended(pag
     expect(draft).to_contain_text(f"lacks actions of the displayed one: Lose branch {WEAK_NAME}")
     click_button(draft, "Add them")
     expect(draft.locator(".item")).to_have_count(2)
+
+
+def test_cancelling_a_what_if_or_stopping_the_wait_for_a_linked_one_keeps_the_view(page):
+    """U216"""
+    job, methods = {"id": "0" * 32, "status": "running", "step_count": 3, "result": None}, []
+
+    def serve_job(route):
+        methods.append(route.request.method)
+        route.fulfill(json=job, headers=CORS_HEADERS)
+
+    freeze_version(page, lambda: True)
+    version, progress = read_version(page), page.get_by_role("status").filter(has_text="Running, 3 steps so far")
+    page.route(re.compile("/v1/what-ifs"), serve_job)
+    click_button(select_element(page, TRIGGER_NAME), "What if it trips?")
+    click_button(page, "Run on the displayed version")
+    click_button(progress, "Cancel")
+    wait_until(lambda: page.title() and "DELETE" in methods)
+    expect(progress).to_have_count(0)
+    expect(get_status(page)).to_contain_text("HISTORY")
+    assert read_version(page) == version
+
+    page.evaluate(f"location.hash = 'whatif={job['id']}'")
+    expect(progress).to_be_visible()
+    click_button(page, "Stop waiting")
+    expect(progress).to_have_count(0)
+    expect(get_status(page)).to_contain_text("HISTORY")
+    expect(page).to_have_url(re.compile(f"version={version}"))
+    assert methods.count("DELETE") == 1
 
 
 def test_a_what_if_shows_lost_generation_bounds_and_what_only_a_variant_violates(page, system):
