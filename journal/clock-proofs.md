@@ -111,3 +111,35 @@ and left the nodes more CPU. For each log core, the overloaded nodes store about
 
 N203's reproduction script finds a digit by the former layout of `clock.json`, and so stops. It holds with `"samples":[[` in its pattern, and
 `test_a_changed_digit_in_each_file_changes_no_reading` replaces it.
+
+## Independent check
+
+Ten gateways of this release and ten of 0.4.0 reported five times a second for 42 s, through delaying proxies, on a real cluster. Their faults were outages, pauses of
+0.2 to 3 s with all clocks, steps of 1.6 to 3 s, and delays of 0.75 to 6 s in either direction. A second run, after the fix below, upgraded the nodes from 0.4.0 meanwhile.
+
+**A slow sample flagged the whole backlog of a right clock (fixed).** After an outage with a pause of 0.2 s, the first sample had an uplink delay of 1.5 s. It showed a change of over 50 ms,
+so the next sample did not replace it, and it alone bounded the outage: all 76 readings were flagged, and none at a gateway of 0.4.0. A drift of 21 ppm in 4 hours does the same,
+and slow first samples are usual in a reconnection storm. The test of a right clock missed it, because its schedules were too short to drift by 50 ms.
+
+The bounds of the nearest samples are now intersected with those of the nearest precise ones. On the cluster no such reading is flagged any more.
+
+- Dropping the slow sample was rejected: it can be the only date of a pause that the precise samples would count as a drift.
+- With a tolerance of 50 ms for the intersection, 21 of 3,000 schedules with long outages still flagged a right clock, because slow samples hide a drift. With the largest drift as the tolerance, none did,
+  and 4,000 schedules with faults had no violation.
+- Times before a boot's first precise sample can still be flagged after minutes of slow downlink. Nothing bounds them from below.
+
+| What else was tried | Result |
+|---|---|
+| Both runs | No reading was missing. In the second, the four gateways with long pauses were polled, and none of their good readings lost that quality. |
+| A right clock of either release, with 1.5 s on the uplink or 1.2 s each way for 25 s | All good, also through the upgrade |
+| A gateway of 0.4.0 that is 1.6 s fast, with 1.5 s on the uplink | 9 and 13 of about 60 wrong times were good, and none of this release's. No node can see that lead (J55). |
+| A pause of 3 s during the upgrade | 17 wrong times of this release's gateway were good, and 1 of 0.4.0's; none with all nodes upgraded. Nodes of 0.4.0 lack the arrival check, so upgrade the nodes first (J55). |
+| Spools of 0.2.0, 0.3.0 and 0.4.0 with 90 readings, with and without a simulated reboot | Whole and good |
+| 120 spools with a damaged `gateway.json` or `clock.json` | All delivered intact |
+| 4,000 raw gateways without `time_us` that ignore retry delays, for 25 s on one core, with a kill | Every batch on an open connection was answered, and none of 400 sampled gateways lost a reading. One run each on a busy machine: 38,678 batches acknowledged and 9,709 connections closed, against 43,574 and 3,462 for 0.4.0 (J61). |
+
+Giving such a gateway 3 s before its connection is closed would save handshakes. It was not built: a clock that is corrected meanwhile would resend its wrong times as good.
+
+**Changed tests.** Those in tests/ingest and tests/simulator that were read keep their limits, and each weaker expectation is one that no sample can decide. None was restored.
+The removed known bugs and the restore test were not compared line by line. Tests with a raw connection now need their batch to arrive within 1 s, which is a flake risk; all 474 passed at a load average of about 200 on 32 cores.
+`test_batches_are_packed_only_when_every_replica_can_decode_them` lost its case for members of 0.3.0, with the code that wrote unpacked entries for them.
