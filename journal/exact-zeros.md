@@ -43,7 +43,7 @@ Of the 61 instances with a restart among the seeds 460000 to 460799, two had a w
 includes the [final checks](final-checks.md). On a cluster of separate processes, a trip, a reclosing behind a failed card and the card's repair gave `reported_dead` with its alarm, the same,
 and a live bus, without any rejection.
 
-**Limits.** A bus without a voltage sensor is shown de-energized from its opening until the search has ended, which is at most 0.75 s. The reason does not cross a tie to a bus
+**Limits.** Open statuses without any zero reading still de-energize a bus, with the flag `critical`. The reason does not cross a tie to a bus
 that has no exact zero of its own: that bus is unknown without an alarm.
 
 ## Changed tests
@@ -59,3 +59,18 @@ The decision overturns these. Each now asserts exactly which buses are reported 
 | The expected failures of X45, X51, X56, X62, X63 and X66, now in `test_reported_outages.py` | The same |
 
 Those of X21, X31, X61 and X67 pass unchanged.
+
+## Independent check
+
+On a cluster of separate processes with clamping meters, one gateway's zeros gave `reported_dead`, its alarm and no rejection, and two gateways' gave
+de-energized. Both held in past states, after a worker's failover and after the gateways had been silent.
+
+200 random timelines of the ring with a failed card varied the sensors, the areas, silences and failovers. **In 55, the live bus was de-energized in some version,**
+mostly in one to four. The rule was only in the search, so it lapsed whenever a conclusion was pending or outdated: at the failure, at each return of a
+silent gateway, and when the refuting gateway expired. A bus whose only zero was its injection also lacked the reason, and so the alarm.
+
+`publication/unproven_outages.py` now tests the necessary part of the proof in every state, within one area. Without an exact zero beside a dead bus,
+it costs one pass over the branch ends. Two of the 200 remain. One has no analog sensor at the bus or its branch, so there are only statuses. The other lasts one
+version, and was not traced.
+
+The changed tests are as strict as before, since each names the exact set of unknown buses.

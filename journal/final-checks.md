@@ -93,7 +93,7 @@ With that advance ignored, both variants held in one run. Under attempts that ar
 ## What nothing checks (`unchecked.py`)
 
 Stuck statuses on an unmetered parallel line, or any status in a dead island, fit a fault-free grid within 0.0 sigma. Such positions get the flag `critical`.
-In the five undecidable instances that show a wrong position (330072, 460222, 460362, 461578 and 17), all 427 positions that had never been true carried it.
+In five instances that show a wrong position (330072, 460222, 460362, 461578 and 17), all 427 positions that had never been true carried it.
 In the storm, 3.3% of the positions and 2.1% of the buses do. A far end's status checks nothing, since both ends of E3's line are stuck. The flag is
 conservative: it ignores a backup gateway's status and an inferred flow. A zero injection that nothing checks (E8) has no flag of its own, because a
 constraint's redundancy is below the rounding error; the flows that follow from it have one only if their sensors are critical.
@@ -133,8 +133,26 @@ version as a base, four values, of which one was 8 MW off. A gateway with all po
 | `test_reused_variances_follow_losses_of_sensors_and_trips` | Runs without the history of sigmas | It compares live sigmas just after a trip with a single estimate's, which has no earlier value to cover |
 | `test_case9241pegase_on_four_workers_equals_the_reference` | Expects a fifth of the distance as the sigma of a voltage whose reading is over 4 sigmas off | One such reading is noise, and equals a wrong tap |
 | `test_a_scanned_reading_loses_weight_once_its_gateway_has_expired` | Declares its scans, and compares a flow instead of an injection | Its frame was impossible for its sensors, and an old injection now has 5% anyway |
-| The expected failures of E3 (330072) and E4 (17) | Replaced in `test_undecidable_faults.py`: every wrong position must be `critical` | Undecidable |
-| The expected failure of E8, which changed the checker | Replaced there by a chain whose twin fits, and whose flow must be `critical` | Undecidable |
+| The expected failure of E3 (330072) | Replaced in `test_undecidable_faults.py`: every wrong position must be `critical` | Undecidable |
 | Those of X17, X57, E6, E14 and E16's false value | Became tests, with the same inputs and assertions or stricter ones | |
 | `test_commands_print_labelled_answers` | Expects `open (observed, critical)` | Nothing checks one end of a line that is open at both |
 | Those of H10, S27 and E19 | Strict | They are deterministic |
+
+## Independent check
+
+On a cluster of separate processes, the doubt about stuck statuses held through a blackout, a worker's failover, a model change, silent gateways and a restart
+of all log nodes, sequencers and workers. The past states of the blackout and of the model change had it too.
+
+In 23 of 200 random timelines of the ring, a version showed a wrong status as `observed` after an earlier one had withheld it, for up to 20 s:
+
+| Cause | Change |
+|---|---|
+| At a bus without a voltage sensor, a doubt settled only after 5 s, so an earlier blackout ended it | It also settles once all readings nearby are later |
+| A restoration ended it, because one bus was live and the other was inferred live through the doubted breaker. The silence of the gateway that had raised it did the same. | It ends only if a meter checks the position, or both buses' own readings fit the report |
+
+None of the 200 remains. Also waiting for later readings nearby before a `closed` is released failed 7 tests, in which a correct breaker stayed unknown for one more scan.
+The cost is that a settled doubt about an unmetered tie lasts until its status changes, if the far bus has no sensor.
+
+**Tests.** The expected failures of E4 (seed 17) and E8 (seed 21) had been removed as undecidable. Seed 17 [has no twin](gateway-disputes.md#twins), and E8's twin was
+shown for another grid, so both are restored, and strict. The other changes keep their seeds and limits. Seed 5 of `synthetic120` passed in 0.4.0, and is now an expected
+failure of coverage.

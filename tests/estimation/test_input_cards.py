@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from gridtwin.model.sensors import Position
-from gridtwin.model.state import Label
+from gridtwin.model.state import Label, Reason
 from tests.estimation.test_dead_buses import assert_reported_dead
 from tests.estimation.timeline import GENERATORS, LOADS, Timeline, create_ring_system, import_tables, list_flow_sensors
 
@@ -339,3 +339,29 @@ def test_simultaneous_fall_of_a_load_hides_no_restoration():
     timeline.change_load(8, -14)
     state = timeline.advance(7)
     assert not timeline.list_errors(timeline.time_s, state)
+
+
+@pytest.mark.parametrize(
+    ("area_count", "substation", "omitted", "silent_gateway"),
+    [
+        pytest.param(1, (3, 7, 8, 9), ("v9", "p9", "q9", "p8", "q8"), "g3", id="no sensor at the bus"),
+        pytest.param(1, (3, 7, 8, 9), ("v9", "p8", "q8", *list_flow_sensors(10)), "g3", id="only an injection meter"),
+        pytest.param(10, (), ("p10from", "q10from"), "g8", id="the supply is in another area"),
+    ],
+)
+def test_failed_card_deenergizes_its_bus_in_no_version(area_count, substation, omitted, silent_gateway):
+    timeline = Timeline(create_ring_system(area_count, substation=substation, omitted=omitted))
+    timeline.advance(4)
+    timeline.filters |= dict.fromkeys(["v9", "p9", "q9", "p10to", "q10to"], lambda _: 0.0)
+    timeline.filters["cb10to"] = lambda _: Position.OPEN
+    if substation:
+        timeline.filters |= {"cb10from": lambda _: Position.OPEN, "p10from": lambda _: 0.0, "q10from": lambda _: 0.0}
+    timeline.scan_sensors()
+    timeline.advance(3)
+    timeline.silent_gateways = {silent_gateway}
+    timeline.advance(6)
+    timeline.silent_gateways = set()
+    timeline.advance(2)
+    cells = np.array([sample.state.energized[timeline.find_bus(9)] for sample in timeline.samples])
+    assert ((cells["label"] == Label.UNKNOWN) | cells["value"]).all()
+    assert cells["value"][-1] or cells["reason"][-1] == Reason.REPORTED_DEAD

@@ -67,3 +67,25 @@ def test_a_doubt_in_a_checkpoint_of_release_0_4_is_continued():
     timeline.samples[-1].checkpoints[0] = header + records.tobytes()
     timeline.move_areas()
     assert get_labels(timeline, timeline.advance(7)) == [Label.UNKNOWN] * 2
+
+
+@pytest.mark.parametrize("area_count", [1, 3, 10])
+def test_a_doubt_at_a_bus_without_a_voltage_sensor_outlasts_a_blackout(area_count):
+    timeline = Timeline(create_ring_system(area_count, omitted=["v8"]))
+    timeline.advance(4)
+    timeline.filters["cb10from"] = lambda _: Position.OPEN
+    timeline.scan_sensors()
+    timeline.advance(2.5)
+    timeline.switch_branch(9, False)
+    timeline.advance(6)
+    assert {get_labels(timeline, sample.state)[0] for sample in timeline.samples[-55:]} == {Label.UNKNOWN}
+
+
+@pytest.mark.parametrize("area_count", [1, 10])
+def test_a_doubt_outlasts_a_restoration_and_the_silence_of_the_gateway_that_raised_it(area_count):
+    timeline = lose_supply_after_a_hidden_trip(area_count, 8)
+    timeline.switch_branch(9, True)
+    timeline.advance(3)
+    timeline.silent_gateways = {"g9"}
+    timeline.advance(8)
+    assert {get_labels(timeline, sample.state)[0] for sample in timeline.samples[-110:]} == {Label.UNKNOWN}

@@ -10,6 +10,7 @@ from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.model.sensors import SensorKind
 from gridtwin.simulator.instances import InstanceSpace, create_instance
+from gridtwin.verification.accuracy import SampleEvaluation
 from gridtwin.verification.exemptions import MIN_ENERGIZED_VOLTAGE_PU, Pocket
 from tests.estimation.support import (
     assert_matches_reference,
@@ -88,6 +89,13 @@ SPARSE_SPACE = InstanceSpace(
 async def test_energization_is_right_without_the_exemption_for_closed_statuses(monkeypatch):
     monkeypatch.setattr(Pocket, "_find_live_buses", lambda pocket: pocket.value > MIN_ENERGIZED_VOLTAGE_PU)
     await assert_instance_passes(25, SPARSE_SPACE)
+
+
+@expect_failure("E8: values are inferred from the model's zero injection at a bus that has an unmodelled load")
+async def test_no_inferred_value_depends_on_a_wrong_zero_injection(monkeypatch):
+    estimate = SampleEvaluation._estimate
+    monkeypatch.setattr(SampleEvaluation, "_estimate", lambda *arguments: estimate(*arguments[:3]))
+    await assert_instance_passes(21, SPARSE_SPACE)
 
 
 @expect_failure("E21: protection levels raise the sigmas near a rejected sensor up to 130 times")

@@ -74,6 +74,7 @@ from gridtwin.estimation.publication import deadbands, relaxation
 from gridtwin.estimation.publication.final_checks import FinalChecks
 from gridtwin.estimation.publication.settings import SettingLabeller
 from gridtwin.estimation.publication.states import StateBuilder
+from gridtwin.estimation.publication.unproven_outages import withhold_unproven_outages
 from gridtwin.estimation.rounds import Change, Round
 from gridtwin.estimation.solver import convergence, critical, products, roots, sparse, starts
 from gridtwin.estimation.solver.structure_cache import RETAINED_STRUCTURE_COUNT, StructureCache
@@ -789,6 +790,7 @@ class Area:
         has_discounts = self.explainer.has_discounts and not self.explainer.has_slow_sensors
         state = self._states.create_state(frame, breaker_states, tie_table, is_live, has_discounts, is_grid_silent)
         self._operations.withhold_unconfirmed_restorations(state)
+        withhold_unproven_outages(tables, state.buses, state.energized, state.branches)
         outages.label_reported_outages(tables, state.buses, state.energized)
         if is_distorted:
             tables.estimate_point[:] = tables.point

@@ -13,13 +13,13 @@ _NO_EVIDENCE, _REPORTED_DEAD = int(Reason.NO_EVIDENCE), int(Reason.REPORTED_DEAD
 
 
 @compile_helper
-def _is_exact_zero(tables: Tables, row_index: int) -> bool:
+def is_exact_zero(tables: Tables, row_index: int) -> bool:
     fact = tables.facts[row_index]
     return bool(fact.is_present and fact.flags & _ZERO != 0)
 
 
 @compile_helper
-def _is_reported_open(tables: Tables, end_index: int) -> bool:
+def is_reported_open(tables: Tables, end_index: int) -> bool:
     return OPEN in (tables.ends[end_index].report, tables.ends[end_index ^ 1].report)
 
 
@@ -27,8 +27,8 @@ def _is_reported_open(tables: Tables, end_index: int) -> bool:
 def has_zero_opening(tables: Tables, end_index: int) -> bool:
     """Return whether the branch of `end_index` is reported open, and one of its P readings is exactly 0."""
     first_row = 2 * (tables.flow_start + (end_index & ~1))
-    has_zero = _is_exact_zero(tables, first_row) or _is_exact_zero(tables, first_row + 2)
-    return has_zero and _is_reported_open(tables, end_index)
+    has_zero = is_exact_zero(tables, first_row) or is_exact_zero(tables, first_row + 2)
+    return has_zero and is_reported_open(tables, end_index)
 
 
 @compile_helper
@@ -40,7 +40,7 @@ def _spread_marks(tables: Tables, is_marked: BoolArray, is_excluded: BoolArray) 
         for index in range(len(tables.ends)):
             end = tables.ends[index]
             is_new = is_marked[end.bus] and not (is_marked[end.far_bus] or is_excluded[end.far_bus])
-            if is_new and not _is_reported_open(tables, index):
+            if is_new and not is_reported_open(tables, index):
                 is_marked[end.far_bus] = is_growing = True
 
 
@@ -55,12 +55,16 @@ def label_reported_outages(tables: Tables, buses: RecordArray, energized: Record
     is_dead, is_supplied = np.zeros(len(tables.buses), np.bool_), np.ones(len(tables.buses), np.bool_)
     for index in range(tables.own_count):
         bus = tables.buses[index]
-        is_dead[index] = energized[index].label == _UNKNOWN and _is_exact_zero(tables, 2 * index + 1)
+        is_dead[index] = energized[index].label == _UNKNOWN and is_exact_zero(tables, 2 * index + 1)
         is_supplied[index] = not is_dead[index] and (bus.is_source or bus.reading == LIVE)
     _spread_marks(tables, is_supplied, is_dead)
     for index in range(len(tables.ends)):
         bus_index = widen_integer(tables.ends[index].bus)
-        is_dead[bus_index] |= not is_supplied[bus_index] and has_zero_opening(tables, index)
+        if not is_supplied[bus_index]:
+            has_zero_injection = is_exact_zero(tables, 2 * (tables.injection_start + bus_index))
+            is_dead[bus_index] |= has_zero_opening(tables, index) or (
+                has_zero_injection and is_reported_open(tables, index)
+            )
     _spread_marks(tables, is_dead, is_supplied)
     for index in range(tables.own_count):
         if is_dead[index] and energized[index].label == _UNKNOWN and energized[index].reason != _NO_EVIDENCE:

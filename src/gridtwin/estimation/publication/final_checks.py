@@ -39,9 +39,9 @@ class FinalChecks:
     def check_labels(self, state: State, frame: Frame, tie_table: RecordArray, as_of_us: int) -> None:
         """Change `state` in place. `frame` is unfiltered, and has the quantities of the settings."""
         find_oldest_ages(self._cells, frame.quantities, self._ages_us)
-        self._latches.withhold_doubted_reports(self._tables, state, self._ages_us[HOP_COUNT], as_of_us)
-        self.unfounded_count += enforce_label_rules(self._cells, state, frame.quantities, frame.breakers, tie_table)
         flag_unchecked_values(self._tables, tie_table, self._ages_us[HOP_COUNT], state.energized, state.breakers)
+        self._latches.withhold_doubted_reports(self._tables, state, tie_table, self._ages_us[HOP_COUNT], as_of_us)
+        self.unfounded_count += enforce_label_rules(self._cells, state, frame.quantities, frame.breakers, tie_table)
 
     def widen_sigmas(self, state: State, frame: Frame, as_of_us: int, is_live: bool) -> None:
         """Call this after `check_labels`."""

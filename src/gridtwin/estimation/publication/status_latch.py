@@ -5,8 +5,8 @@ report changes, two kinds of doubt outlast the estimator's:
 
 - One about an opening, until there are later readings: from a meter of the branch, or all nearby. Scans of different
   times raise brief doubts about closed breakers too often for that.
-- A *settled* one, which later voltage readings have sustained, while no bus of the branch is known to be live. Nothing
-  tests a position in a dead island.
+- A *settled* one, which later readings have sustained, until readings test the report. Nothing tests a position in a
+  dead island, or beside a bus whose energization is unknown.
 
 See journal/final-checks.md.
 """
@@ -17,7 +17,8 @@ from gridtwin.arrays import IndexArray, Int64Array, RecordArray
 from gridtwin.estimation.checkpoints import STATUS_DOUBT_DTYPE
 from gridtwin.estimation.compilation import compile_entry, compile_inline
 from gridtwin.estimation.measurements.readings import is_significant, is_usable
-from gridtwin.estimation.network.layout import LIVE, OPEN, Tables
+from gridtwin.estimation.network.layout import DEAD, LIVE, OPEN, Tables
+from gridtwin.estimation.network.outages import is_reported_open
 from gridtwin.estimation.parameters import EVENT_SPREAD_US
 from gridtwin.estimation.publication.label_rules import withhold_open_flows, withhold_position
 from gridtwin.model.frame import Evidence
@@ -26,7 +27,7 @@ from gridtwin.model.state import Label, Reason, State, ValueFlag
 from gridtwin.model.tables import find_rows
 
 _UNKNOWN, _OBSERVED, _CONTRADICTED = int(Label.UNKNOWN), int(Label.OBSERVED), int(Reason.CONTRADICTED)
-_CONFLICT, _FRESH = int(ValueFlag.CONFLICT), int(Evidence.FRESH)
+_CONFLICT, _CRITICAL, _FRESH = int(ValueFlag.CONFLICT), int(ValueFlag.CRITICAL), int(Evidence.FRESH)
 
 
 @compile_inline
@@ -58,17 +59,34 @@ def _has_later_zero_flow(tables: Tables, index: int, max_age_us: int) -> bool:
     return False
 
 
+@compile_inline
+def _do_buses_fit(tables: Tables, tie_table: RecordArray, index: int, energized: RecordArray) -> bool:
+    """Return whether both buses of the branch of end `index` have an energization that fits its reports.
+
+    Their own readings decide where possible, because an inferred energization may rest on the doubted report.
+    """
+    for end in (tables.ends[index], tables.ends[index ^ 1]):
+        reading = tables.buses[end.bus].reading if end.is_own else tie_table[end.tie_slot].reading
+        if end.is_own and energized[end.bus].label == _UNKNOWN:
+            return False
+        if end.is_own and tables.history[2 * end.bus + 1].gateway < 0:
+            reading = tables.buses[end.bus].energization
+        if not (reading == LIVE or (reading == DEAD and is_reported_open(tables, index))):
+            return False
+    return True
+
+
 @compile_entry
 def _apply_latches(
     tables: Tables,
     latches: RecordArray,
+    tie_table: RecordArray,
     oldest_ages_us: IndexArray,
     as_of_us: int,
-    breakers: RecordArray,
-    branches: RecordArray,
+    state: tuple[RecordArray, RecordArray, RecordArray],
 ) -> int:
     """Return the number of doubts that remain."""
-    count = 0
+    (energized, branches, breakers), count = state, 0
     for index in range(len(tables.ends)):
         end = tables.ends[index]
         if end.breaker < 0:
@@ -80,15 +98,21 @@ def _apply_latches(
             if latch.position == 0:
                 latch.position, latch.since_us, latch.is_settled = breaker.last_report_position, as_of_us, False
             latch.until_us, age_us = as_of_us, as_of_us - latch.since_us
-            latch.is_settled |= age_us > MAX_READING_AGE_US or _has_later_voltages(
-                tables, index, age_us - EVENT_SPREAD_US
-            )
+            latch.is_settled |= age_us > min(MAX_READING_AGE_US, oldest_ages_us[end.bus] + EVENT_SPREAD_US)
+            latch.is_settled |= _has_later_voltages(tables, index, age_us - EVENT_SPREAD_US)
         elif latch.position != 0 and breaker.position == latch.position:
             latch.until_us = min(latch.until_us, as_of_us)  # The cluster's clock may have been corrected.
             is_live = LIVE in (tables.buses[end.bus].energization, tables.buses[end.far_bus].energization)
-            is_retested = latch.position != OPEN or oldest_ages_us[end.bus] < as_of_us - latch.until_us
-            is_retested |= _has_later_zero_flow(tables, index, as_of_us - latch.until_us)
-            if breaker.label != _OBSERVED or (is_retested and (is_live or not latch.is_settled)):
+            is_checked = breaker.flags & _CRITICAL == 0
+            is_testable = is_live and (is_checked or _do_buses_fit(tables, tie_table, index, energized))
+            if latch.is_settled and not is_testable:
+                latch.until_us = as_of_us  # Only later readings can test the report.
+            is_retested = oldest_ages_us[end.bus] < as_of_us - latch.until_us
+            if latch.position == OPEN:
+                is_retested |= _has_later_zero_flow(tables, index, as_of_us - latch.until_us)
+            else:
+                is_retested |= is_testable or not latch.is_settled
+            if breaker.label != _OBSERVED or is_retested:
                 latch.position = 0
             else:
                 withhold_position(breaker, _CONTRADICTED)
@@ -103,11 +127,15 @@ class StatusLatches:
         self._latches, self._doubt_count = np.zeros(len(breaker_keys), STATUS_DOUBT_DTYPE), 0
         self._latches["key"] = breaker_keys
 
-    def withhold_doubted_reports(self, tables: Tables, state: State, oldest_ages_us: IndexArray, as_of_us: int) -> None:
-        """Record the doubts of `state`, and change it in place. `oldest_ages_us` are of the readings near each bus."""
-        self._doubt_count = _apply_latches(
-            tables, self._latches, oldest_ages_us, as_of_us, state.breakers, state.branches
-        )
+    def withhold_doubted_reports(
+        self, tables: Tables, state: State, tie_table: RecordArray, oldest_ages_us: IndexArray, as_of_us: int
+    ) -> None:
+        """Record the doubts of `state`, which has its `critical` flags, and change it in place.
+
+        `oldest_ages_us` are of the readings near each bus.
+        """
+        columns = state.energized, state.branches, state.breakers
+        self._doubt_count = _apply_latches(tables, self._latches, tie_table, oldest_ages_us, as_of_us, columns)
 
     def encode_doubts(self) -> bytes:
         return self._latches[self._latches["position"] != 0].tobytes() if self._doubt_count else b""
