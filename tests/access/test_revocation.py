@@ -2,6 +2,9 @@
 
 import asyncio
 
+from gridtwin.cli.credentials import revoke_credential
+from gridtwin.cluster import registry_exchange
+from gridtwin.errors import UnavailableError
 from gridtwin.runtime.secret_paths import REGISTRY_NAME
 from tests.cluster.test_commands import fetch_url, run_command
 from tests.cluster.test_rollback import wait_for_version
@@ -51,3 +54,19 @@ def test_a_recovered_administrators_directory_undoes_no_later_revocation(running
     url = f"http://{running_cluster.config.get_node('api-0').public_address}/v1/time"
     wait_until(lambda: fetch_url(url, credentials[1])[0] == 401)
     assert [fetch_url(url, credential)[0] for credential in credentials] == [401, 401, 200]
+
+
+def test_a_change_outlasts_the_reconnection_that_follows_the_upgrade(running_cluster, monkeypatch):
+    errors, read_store = [UnavailableError("the connection closed")], registry_exchange.read_store
+
+    async def fail_once(*arguments):
+        if errors:
+            raise errors.pop()
+        return await read_store(*arguments)
+
+    credential = fetch_credential(running_cluster.config_path, "viewer", "mallory")
+    monkeypatch.setattr(registry_exchange, "read_store", fail_once)
+    revoke_credential(running_cluster.config_path, "mallory")
+    url = f"http://{running_cluster.config.get_node('api-0').public_address}/v1/time"
+    wait_until(lambda: fetch_url(url, credential)[0] == 401)
+    assert not errors

@@ -20,6 +20,7 @@ STEP_COUNT = 50
 @pytest.fixture(autouse=True)
 def skip_waits(monkeypatch):
     monkeypatch.setattr(registry_editor, "DISTRIBUTION_TIMEOUT_S", 0.0)
+    monkeypatch.setattr(registry_editor, "STORE_TIMEOUT_S", 0.0)
     monkeypatch.setattr(os, "fsync", lambda _: None)
     monkeypatch.setattr(os, "fdatasync", lambda _: None)
 

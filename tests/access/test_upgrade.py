@@ -38,7 +38,8 @@ def list_accepted_names(config):
     return [name for name, credential in CREDENTIALS.items() if fetch_url(url, credential)[0] == 200]
 
 
-def test_the_upgrade_and_a_restore_keep_exactly_the_credentials_in_use(tmp_path):
+@pytest.mark.parametrize("options", [[], ["--new-authority"]], ids=["with_key", "without_key"])
+def test_the_upgrade_and_a_restore_keep_exactly_the_credentials_in_use(tmp_path, options):
     extract_archive("cluster-0.4.0-final.tar.xz", directory := tmp_path / "grid")
     config = read_toml(config_path := directory / "cluster.toml", ClusterConfig)
     ports = {node.name: node.port for node in place_nodes(LAYOUT, (), None)}
@@ -65,10 +66,10 @@ def test_the_upgrade_and_a_restore_keep_exactly_the_credentials_in_use(tmp_path)
         url = f"http://{config.get_nodes('api')[0].public_address}/v1/status"
         wait_until(lambda: fetch_url(url, CREDENTIALS["initial"])[0] == 200)
     restored = tmp_path / "restored"
-    assert "No credential is valid yet" in run_command("restore", tmp_path / "backup", restored)
+    assert "No credential is valid yet" in run_command("restore", tmp_path / "backup", restored, *options)
     assert not list(restored.glob("secrets/cluster*"))
     run_command("credentials", "confirm", restored)
-    assert Security.from_config(load_config(restored)).is_certificate_revoked(host_certificate)
+    assert options or Security.from_config(load_config(restored)).is_certificate_revoked(host_certificate)
     with Supervisor(restored) as supervisor:
         supervisor.wait_until_ready()
         assert list_accepted_names(config) == ["initial", "issued"]

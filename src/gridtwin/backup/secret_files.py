@@ -1,8 +1,10 @@
 """The administrator's secrets in a backup: their encryption, and which credentials are valid after a restore."""
 
+import asyncio
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path, PurePosixPath
 
+import msgspec
 from cryptography import x509
 from msgspec.structs import replace
 
@@ -16,6 +18,7 @@ from gridtwin.cluster.confirmation import (
     save_candidates,
     select_registry,
 )
+from gridtwin.cluster.credential_upgrade import convert_current_credentials
 from gridtwin.cluster.initialization import CLIENTS_DIRECTORY_NAME
 from gridtwin.cluster.registry_editor import RegistryEditor
 from gridtwin.errors import InvalidInputError, UnavailableError
@@ -25,6 +28,7 @@ from gridtwin.runtime.authority import Authority, create_authority, read_certifi
 from gridtwin.runtime.certificates import certify_nodes, retire_certificates
 from gridtwin.runtime.cluster_key import delete_cluster_keys
 from gridtwin.runtime.config import ClusterConfig
+from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.credential_records import CredentialRecord
 from gridtwin.runtime.registry import BackupTarget, Registry, SignedRegistry, read_registry, save_registry
 from gridtwin.runtime.secret_paths import SecretPaths
@@ -34,7 +38,14 @@ READ_REGISTRY_COUNT = 4
 """Concurrent commands can append theirs out of order."""
 _NAMES = SecretPaths(Path("secrets"))
 _PLAIN_NAMES = {
-    str(path) for path in (_NAMES.ca_certificate, _NAMES.registry, _NAMES.unconfirmed_registries, _NAMES.issued_serials)
+    str(path)
+    for path in (
+        _NAMES.ca_certificate,
+        _NAMES.registry,
+        _NAMES.unconfirmed_registries,
+        _NAMES.issued_serials,
+        _NAMES.converted_credentials,
+    )
 }
 
 Report = Callable[[str], None]
@@ -59,6 +70,14 @@ def copy_secret_files(backup: Backup, config: ClusterConfig, clients_directory: 
                 else:
                     checksums[name + ENCRYPTED_SUFFIX] = backup.write_file(key.encrypt_file(name, path.read_bytes()))
     return checksums
+
+
+async def copy_converted_credentials(backup: Backup, context: NodeContext) -> dict[str, int]:
+    """Before the upgrade of the credentials, only the encrypted cluster key would tell which ones are valid."""
+    if context.security.credentials.cluster_keys is None:
+        return {}
+    content = msgspec.msgpack.encode(await convert_current_credentials(context))
+    return {str(_NAMES.converted_credentials): await asyncio.to_thread(backup.write_file, content)}
 
 
 async def record_backup_target(backup: Backup, config: ClusterConfig, editor: RegistryEditor, report: Report) -> None:

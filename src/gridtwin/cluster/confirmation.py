@@ -60,11 +60,24 @@ def confirm_registry(config: ClusterConfig, registry: Registry) -> SignedRegistr
 
 def convert_cluster_key(config: ClusterConfig, records: Sequence[CredentialRecord]) -> Registry | None:
     """Return the credentials of the directory's cluster key, if it has one, for the gateways of its stored models."""
-    if (keys := read_cluster_keys(SecretPaths.from_config(config))) is None:
-        return None
+    paths = SecretPaths.from_config(config)
+    if (keys := read_cluster_keys(paths)) is None:
+        return _read_converted_credentials(paths, records)
     model_paths = [Path(config.model_path), *Path(config.model_path, RESTORED_DIRECTORY_NAME).glob("*")]
     gateway_ids = {name for path in model_paths for name in PointCatalog(load_system(path)).newest_gateway_keys}
     return keys.convert_credentials(records, gateway_ids)
+
+
+def _read_converted_credentials(paths: SecretPaths, records: Sequence[CredentialRecord]) -> Registry | None:
+    """For a restore without the backup key. `records` can be of a later snapshot."""
+    if not paths.converted_credentials.exists():
+        return None
+    registry = msgspec.msgpack.decode(paths.converted_credentials.read_bytes(), type=Registry)
+    for record in records:
+        entry = registry.get_valid_entry(subject := record.principal.subject)
+        if entry is not None and entry.generation < record.principal.generation + record.is_revoked:
+            registry = registry.revoke_subjects(subject)
+    return registry
 
 
 def carry_over_registry(config: ClusterConfig) -> None:

@@ -9,7 +9,7 @@ from gridtwin.rollout.apply import load_cluster_model
 from gridtwin.runtime.certificates import read_host_serials
 from gridtwin.runtime.cluster_key import delete_cluster_keys
 from gridtwin.runtime.context import NodeContext
-from gridtwin.runtime.registry import SignedRegistry
+from gridtwin.runtime.registry import Registry, SignedRegistry
 from gridtwin.runtime.status import NodeStatus
 
 MAX_LISTED_NODE_COUNT = 20
@@ -45,14 +45,17 @@ def require_node_certificates(statuses: Sequence[NodeStatus]) -> None:
         )
 
 
-async def upgrade_credentials(context: NodeContext, editor: RegistryEditor) -> SignedRegistry:
+async def convert_current_credentials(context: NodeContext) -> Registry:
     """`context` is the administrator's, which has the cluster key and no registry."""
     verifier = context.security.credentials
     keys, gateway_ids = verifier.cluster_keys, PointCatalog(await load_cluster_model(context)).newest_gateway_keys
     assert keys is not None
     await verifier.records.refresh_if_changed(context.metadata)
-    converted = keys.convert_credentials(verifier.records.get_records(), gateway_ids)
-    converted = converted.revoke_serials(read_host_serials(context.security.paths))
+    return keys.convert_credentials(verifier.records.get_records(), gateway_ids)
+
+
+async def upgrade_credentials(context: NodeContext, editor: RegistryEditor) -> SignedRegistry:
+    converted = (await convert_current_credentials(context)).revoke_serials(read_host_serials(context.security.paths))
     signed = await editor.change_registry(lambda registry: registry if registry.number else converted)
     delete_cluster_keys(context.security.paths)
     return signed

@@ -18,6 +18,7 @@ from gridtwin.runtime.security import Security
 from gridtwin.runtime.status import MAX_CONCURRENT_REQUESTS
 
 DISTRIBUTION_TIMEOUT_S = 5.0
+STORE_TIMEOUT_S = 5.0
 RETRY_DELAY_S = 0.2
 
 
@@ -78,6 +79,14 @@ class RegistryEditor:
         return [name for name in names if name is not None]
 
     async def _fetch_revision(self) -> int:
-        await exchange.ask_nodes(self._verifier, self._peers, exchange.select_sources(self._config))
-        revision, _ = await exchange.read_store(self._verifier, self._store)
-        return revision
+        """It retries, because the upgrade reopens each connection, and a host's revocation restarts etcd."""
+        deadline_s = time.monotonic() + STORE_TIMEOUT_S
+        while True:
+            await exchange.ask_nodes(self._verifier, self._peers, exchange.select_sources(self._config))
+            try:
+                revision, _ = await exchange.read_store(self._verifier, self._store)
+                return revision
+            except UnavailableError:
+                if time.monotonic() >= deadline_s:
+                    raise
+            await asyncio.sleep(RETRY_DELAY_S)

@@ -77,7 +77,7 @@ def read_cluster_keys(paths: SecretPaths) -> ClusterKeys | None:
 
 def delete_cluster_keys(paths: SecretPaths) -> None:
     """Also delete the certificates that the hosts have used with them."""
-    for path in (*reversed(paths.cluster_keys), *paths.list_host_certificates()):
+    for path in (paths.converted_credentials, *reversed(paths.cluster_keys), *paths.list_host_certificates()):
         path.unlink(missing_ok=True)
 
 

@@ -60,6 +60,11 @@ class SecretPaths:
         directory = self.directory
         return directory / "cluster.key", directory / "cluster.next.key", directory / "cluster.previous.key"
 
+    @property
+    def converted_credentials(self) -> Path:
+        """The hashes of the credentials of `cluster_keys`. A backup has them in clear, for `--new-authority`."""
+        return self.directory / "cluster.credentials"
+
     def get_node_certificate(self, node: NodeConfig) -> Path:
         """With its private key."""
         return self.directory / "hosts" / f"{node.name}@{node.host}.pem"
