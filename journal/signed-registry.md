@@ -110,6 +110,25 @@ API nodes must be able to write without a key, and for the revocations of a clus
 - Two nodes that both missed a change can inform a third. The command has named them.
 - A certificate that was issued after the last backup, or that 0.4.0 had replaced, is in no CRL. RPC refuses it after a restore or the upgrade, but etcd's client port does not.
 
+## Independent check
+
+The manuals were followed on four hosts on loopback, with TLS and etcd, and on one machine from the installed 0.4.0. Four faults were found.
+
+| Fault | Fix | Test in `tests/access` |
+|---|---|---|
+| After `credentials recover`, `revoke --host` printed "Revoked", and all 14 nodes stayed healthy: the backup's `issued.json` lacked the host's newer serial numbers | A certificate names its host and that host's generation, and a revocation raises the generation in the registry | `test_recovered_directory.py` |
+| `recover` wrote the snapshot's registry, so `cluster reset` revived later revocations without `confirm` (found by reading, shown by the test) | It takes the newest of the backup and the key directory | The same |
+| A backup between the restart and `credentials upgrade`, restored with `--new-authority`, had no credential at all, and said that it had those of its time | Such a backup lists the hashes in clear | `test_upgrade.py` |
+| Without TLS, a first `revoke` retired `cluster.key` and then failed, while its connection to the store was being reopened. The test had retried around the upgrade. | Reading the registry is retried for 5 s | `test_revocation.py` |
+
+A time of revocation instead of the generation would depend on the clocks of two machines. Asking the host's nodes for their serial numbers would trust the host that is being revoked.
+etcd knows only serial numbers, so it still accepts such a certificate.
+
+What held: the upgrade kept issued and revoked people as they were, and so did restores of backups from 0.4.0 and from before `credentials upgrade`. No node logged `rpc_denied` through
+backups, a rolling restart, a drain, compaction, archiving, history queries and what-ifs. The HTTP limits were only read, and their tests run.
+
+The changed tests of sessions, RPC, recovery and foreign nodes are as strict as before. The new revocation test alone would pass if no node confirmed, but it then waits for the 401.
+
 ## Changed tests
 
 | Test | Change and reason |
