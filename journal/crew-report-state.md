@@ -168,3 +168,6 @@ withheld reports within one area are overruled only once a history node has answ
 **Changed tests.** The replacements assert as much as the old tests, with three remarks. The limits of 4 to 25 s were timeouts of waits, and stay at the common timeout. The identity conflict and the simultaneous
 disagreement had lost their tests, and now have `test_a_simultaneous_agreement_settles_no_dispute`. The withheld cases of `test_newer_flows_overrule_reports_although_they_do_not_tell_the_open_end`
 became `test_a_trip_overrules_the_reports_at_both_ends_while_they_are_withheld`, on real processes. The bodies of the deleted files of the marks' writers were not compared one by one.
+
+**Q115.** `test_a_move_without_the_old_shard_does_not_revive_a_report` failed once, at a load average of 500 on 32 cores, and passed when repeated. Its cluster was kept and read: the report was withheld
+while the former shard was down, applied in two versions about 2 s after that shard's three nodes were ready, and was withheld again 0.7 s later. It is not known whether those versions' cuts had the operation.
