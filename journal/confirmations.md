@@ -101,5 +101,5 @@ Model-run, on real processes with 200 buses and a busy machine.
   The second kept 823,572 readings, the override, the audit records and the bytes of every stored answer. Versions paused for 10 s about when the workers restarted, and once for 6 s, at a load average of 180.
 - **A directory and a backup of 0.4.0** with five model changes opened whole. Only `/v1/model`, which is computed, changed: it has a new field.
   In both, up to 9 of one gateway's 12 voltages were unknown (`contradicted`) in newly computed past states for about 1 s after a change that removed sensors. That fails the script's check of P9;
-  0.4.0 withholds at most 1 of them from the same backup, so the estimator has become more cautious, and no reading is lost. The rule that causes it is not known.
+  0.4.0 withholds at most 1 of them from the same backup. The cause, [an outage 3 s later](past-states.md#an-outage-after-the-past-time), is fixed.
 - The changed tests are as strict. S34's demanded the impossible.

@@ -90,6 +90,23 @@ For that last kind, the next version now confirms a position only once K is 1.8 
 In 250 of those states, the flows' RMS error over that of the base had a median of 0.99 and a geometric mean of 0.85. One in twenty was
 over 1.17 and the worst 8.2, so a revision is not always an improvement; the cause was not examined.
 
+### An outage after the past time
+
+For 1.2 s after a model change, past states withheld up to 9 of one gateway's 12 voltages as `contradicted`. The removed sensors, which were suspected first, played no part.
+The recorded inputs of those queries showed that the base, the estimate and the version at +1.2 s all had the voltages. But the earlier versions were of another
+model, and the gateway had gone offline before +3.6 s, so neither side knew them throughout. In 0.4.0 the exemption of checked values had mostly hidden that.
+It [now ends](final-checks.md) where a reading is nearer to an adjacent version, which noise alone decides for about half of them.
+
+| Option | Result |
+|---|---|
+| Restore the exemption | Not built. It loses the fix of 460418, and one noisy reading within three branches would still withhold the value. |
+| Cover the known versions wherever neither side is complete | Refuted above: twice the false values |
+| **`no_evidence` in the last version refutes nothing; the next one then confirms a measured value that is not `critical`** | Chosen. Positions have the same rule. |
+
+The recorded queries then had all 12 voltages. Generated instances with an outage and a second fault were queried 1.4 to 3.2 s before values lost their evidence, without the earlier
+versions. In 190 past states of 32 instances, the known values rose from 207,184 to 211,127, and none was false before or after. That sample cannot show a rare error.
+Inferred and `critical` values stay unknown there, as in 0.4.0: the next version may rest on the gateway's last readings, and share their error.
+
 ## The scanners
 
 Across model changes, 31% of the queries still failed, now waiting for frames. The cause was found by reading the code, not by a trace.

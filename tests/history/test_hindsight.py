@@ -7,7 +7,7 @@ import pytest
 
 from gridtwin.history.hindsight import UNKNOWN_CELL, Surroundings, widen_unconfirmed_values, withhold_rows
 from gridtwin.model.sensors import Position
-from gridtwin.model.state import Label, Reason
+from gridtwin.model.state import Label, Reason, ValueFlag
 from tests.estimation.support import create_case
 
 
@@ -119,3 +119,31 @@ def test_an_old_position_is_withheld_if_later_versions_refute_its_report(
         withhold_rows(version.breakers, slice(1))
     check_state(small_system, past, versions)
     assert past.breakers["position"][0] == (Position.CLOSED if is_kept else 0)
+
+
+@pytest.mark.parametrize(
+    ("flags", "later_reasons", "is_kept"),
+    [
+        (0, (None, Reason.NO_EVIDENCE), True),
+        (0, (None, Reason.CONTRADICTED), False),
+        (0, (Reason.NO_EVIDENCE, Reason.NO_EVIDENCE), False),
+        (ValueFlag.CRITICAL.value, (None, Reason.NO_EVIDENCE), False),
+    ],
+    ids=["later outage", "later contradiction", "no confirming version", "critical reading"],
+)
+@pytest.mark.parametrize("earlier_count", [0, 2], ids=["after a model change", "after an outage"])
+def test_the_next_version_confirms_a_redundant_value_before_an_outage(
+    small_system, states, earlier_count, flags, later_reasons, is_kept
+):
+    past, versions, bus = states
+    past.buses["flags"][bus, 2] = flags
+    versions[2].buses["value"][bus, 2] += 100
+    for version, reason in zip(versions, (Reason.NO_EVIDENCE, Reason.NO_EVIDENCE, *later_reasons), strict=True):
+        if reason is not None:
+            version.buses[bus, 2] = (np.nan, np.nan, Label.UNKNOWN, reason, 0)
+    masks = np.zeros((3, len(past.buses)), np.bool_)
+    readings = np.full((len(past.buses) + len(past.branches), 4), np.nan)
+    surroundings = Surroundings(versions[:earlier_count], versions[2:], True)
+    widen_unconfirmed_values(small_system, past, surroundings, *masks, readings)
+    assert past.buses["label"][bus, 2] == (Label.OBSERVED if is_kept else Label.UNKNOWN)
+    np.testing.assert_allclose(past.buses["sigma"][bus, 2], 100 / np.sqrt(12) if is_kept else np.nan, rtol=1e-3)

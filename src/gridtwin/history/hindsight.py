@@ -91,13 +91,18 @@ def cover_distant_effects(system: System, past: State, later: State, is_revised:
         np.maximum(sigmas, distances / np.sqrt(MARGIN), out=sigmas, where=is_widened)
 
 
+def _find_redundant_cells(cells: RecordArray) -> BoolArray:
+    """Return the measured values whose reading others check."""
+    return np.asarray((cells["label"] == Label.OBSERVED) & (cells["flags"] & ValueFlag.CRITICAL.value == 0))
+
+
 def _find_checked_cells(past: State, versions: Surroundings, name: str, readings: FloatArray) -> BoolArray:
     """Return the values that several readings check, and whose own reading is no nearer to an adjacent version.
 
     A value partway through a step is not among them, because its reading may fuse sensors from both sides.
     """
     cells = getattr(past, name)[:, :4]
-    is_checked = (cells["label"] == Label.OBSERVED) & (cells["flags"] & ValueFlag.CRITICAL.value == 0)
+    is_checked = _find_redundant_cells(cells)
     changes = [
         getattr(item, name)["value"][:, :4] - cells["value"] for item in (*versions.earlier[:1], *versions.later[:1])
     ]
@@ -196,6 +201,10 @@ def _widen_sigmas(past: State, versions: Surroundings, name: str, is_tested: Boo
         variances = np.fmin(variances, np.maximum.reduce(side))
     # While the later versions are too few to confirm anything, a value that the earlier ones lacked is not lost.
     needs_all = np.where(np.isnan(variances), not versions.is_later_settled, is_obsolete[cells[0]])
+    if len(later) > 1:
+        # A subsequent outage refutes nothing. As for a position, the next version then confirms a redundant value.
+        is_outage = getattr(versions.later[-1], name)["reason"][cells] == Reason.NO_EVIDENCE
+        needs_all |= np.isnan(variances) & is_outage & np.isfinite(later[0]) & _find_redundant_cells(selected)
     variances[needs_all] = np.fmax.reduce([*earlier, *later])[needs_all]
     # An exact zero stands or falls with its position or energization.
     is_estimated = (selected["reason"] != Reason.DE_ENERGIZED) & (selected["reason"] != Reason.BREAKER_OPEN)
