@@ -127,6 +127,9 @@ etcd knows only serial numbers, so it still accepts such a certificate.
 What held: the upgrade kept issued and revoked people as they were, and so did restores of backups from 0.4.0 and from before `credentials upgrade`. No node logged `rpc_denied` through
 backups, a rolling restart, a drain, compaction, archiving, history queries and what-ifs. The HTTP limits were only read, and their tests run.
 
+With the etcd members' and both API nodes' disks emptied, a revoked person stayed refused and a valid one was served. After a restore from two hosts' shares, everybody got 503 until `confirm`.
+There, a command that could not verify the store ended in a traceback, "Session is closed". The likely cause is a background task's request during `close`; a closed etcd client now refuses it.
+
 The changed tests of sessions, RPC, recovery and foreign nodes are as strict as before. The new revocation test alone would pass if no node confirmed, but it then waits for the 401.
 
 ## Changed tests

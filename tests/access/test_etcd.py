@@ -77,3 +77,11 @@ async def test_a_revoked_host_loses_its_open_connections_to_the_store(etcd):
     finally:
         peers.close()
         await asyncio.gather(store.close(), revoked_store.close())
+
+
+async def test_a_request_of_a_background_task_does_not_reopen_a_closed_store(etcd):
+    store = create_store(etcd.config, Security.from_config(etcd.config))
+    await retry_while_unavailable(store.get, "key")
+    await store.close()
+    with pytest.raises(UnavailableError):
+        await store.get("key")
