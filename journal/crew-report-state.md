@@ -172,5 +172,6 @@ became `test_a_trip_overrules_the_reports_at_both_ends_while_they_are_withheld`,
 **Q115.** `test_a_move_without_the_old_shard_does_not_revive_a_report` failed once, at a load average of 500 on 32 cores, and passed when repeated. Its cluster was kept and read: the report was withheld
 while the former shard was down, applied in two versions about 2 s after that shard's three nodes were ready, and was withheld again 0.7 s later. `/v1/history/changes` lists the late status from the first of
 those versions on, so the invariant was violated. The probable cause, by reading: only the summary of the area's own shard must contain the version's cut. On another shard it suffices that the replica
-is complete in live entries, and a late reading is in a replay stream, which a restarted replica can lack while its peer builds a frame with it. A fix would require `history_completeness` of the
-answering replica, or the version's cuts of all watched shards. Neither was tried, and the test can fail in the same way again.
+is complete in live entries, and a late reading is in a replay stream, which a restarted replica can lack while its peer builds a frame with it. A summary now requires `history_completeness` of the
+answering replica, with the age limit of a frame. The version's cuts of all watched shards would be exact, but a worker does not know the other workers' cuts. The failure was never
+repeated, so the fix is tested only against this cause. Its cost, reports withheld while a replica catches up on replay streams, is not measured.

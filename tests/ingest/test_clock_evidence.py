@@ -5,9 +5,11 @@ import asyncio
 import pytest
 
 from gridtwin.client.gateway_clock_verdicts import Boot, ClockSample, ClockStamp, judge_stamp
+from gridtwin.model.sensors import Quality
 from gridtwin.model.times import get_system_time_us
+from gridtwin.protocol import gateway as wire
 from gridtwin.protocol.batch import create_batches
-from tests.ingest.harness import TIMEOUT_S, AdjustableClock, wait_until
+from tests.ingest.harness import TIMEOUT_S, AdjustableClock, start_shard, wait_until
 from tests.ingest.test_clock_verdicts import (
     FAST,
     SLOW,
@@ -16,6 +18,7 @@ from tests.ingest.test_clock_verdicts import (
     read_qualities,
     simulate_reboot,
 )
+from tests.ingest.test_server import create_message
 from tests.telemetry.support import get_wire_index
 
 __all__ = ["gateway_machine"]
@@ -240,3 +243,15 @@ async def test_a_time_that_was_read_before_the_correction_of_a_clock_is_flagged(
         client.report("v", 1.0, time_us)
         await client.drain(TIMEOUT_S)
     assert read_qualities(shard) == {1: SLOW}
+
+
+async def test_a_clock_that_drifts_behind_on_an_open_connection_is_flagged(tmp_path):
+    async with start_shard(tmp_path) as shard:
+        connection = await shard.connect()
+        for accepted in shard.servers[0]._connections:
+            accepted.welcome_time_us -= 100 * 10**6
+        for batch_id, lag_s in enumerate((0.5, 0.9, 1.3), 1):
+            connection.writer.write(create_message(batch_id, values=batch_id, age_s=lag_s, clock_lead_s=-lag_s))
+            response = await connection.receive()
+        qualities = dict(shard.read_readings("v")[["value", "quality"]].tolist())
+        assert isinstance(response, wire.Refusal) or qualities[3] == Quality.CLOCK_UNSYNCHRONIZED

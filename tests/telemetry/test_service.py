@@ -1,8 +1,11 @@
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
 from gridtwin.errors import UnavailableError
+from gridtwin.telemetry.crew_reports.core import Cursor
+from gridtwin.telemetry.crew_reports.messages import SummaryRequest
 from gridtwin.telemetry.messages import FramesRequest
 from gridtwin.telemetry.service import FrameService
 from gridtwin.telemetry.table import TelemetryTable
@@ -40,3 +43,13 @@ async def test_a_peer_can_take_over_frames_whose_as_of_time_is_late():
     assert peer._handle_frames(request).cut == b"cut"
     with pytest.raises(UnavailableError, match="has passed"):
         peer._handle_frames(FramesRequest([1], request.as_of_us, [], ""))
+
+
+async def test_a_replica_that_may_lack_replayed_entries_gives_no_summary_for_a_crew_report():
+    """Q115: its peer's frame had a late status, which the summary lacked."""
+    service = create_service()
+    service._replica.wait_for_cut = AsyncMock()
+    service._replica.is_history_complete = lambda max_age_s: False
+    request = SummaryRequest([0], [1], 0, Cursor(None, 0), NOW_US)
+    with pytest.raises(UnavailableError, match="may lack entries"):
+        await service._summaries.summarize_readings(request)
