@@ -103,7 +103,8 @@ It [now ends](final-checks.md) where a reading is nearer to an adjacent version,
 | Cover the known versions wherever neither side is complete | Refuted above: twice the false values |
 | **`no_evidence` in the last version refutes nothing; the next one then confirms a measured value that is not `critical`** | Chosen. Positions have the same rule. |
 
-The recorded queries then had all 12 voltages. Generated instances with an outage and a second fault were queried 1.4 to 3.2 s before values lost their evidence, without the earlier
+The same queries on a restored cluster then had all 12 voltages, and a new upgrade from 0.4.0 passed its 864 checks of P9.
+Generated instances with an outage and a second fault were queried 1.4 to 3.2 s before values lost their evidence, without the earlier
 versions. In 190 past states of 32 instances, the known values rose from 207,184 to 211,127, and none was false before or after. That sample cannot show a rare error.
 Inferred and `critical` values stay unknown there, as in 0.4.0: the next version may rest on the gateway's last readings, and share their error.
 
