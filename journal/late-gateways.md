@@ -41,7 +41,7 @@ Seed 153 has a flow of 0 for 1.8 s, and seed 161 a dead bus for 1.4 s. They were
 no meter at the far end of a supplying branch contradicts them.
 
 On a cluster, seeds 11 to 15 of `starved_gateways.toml` ran together three times. **One seed failed each time:** with the first two fixes seed 11 (0 pu for 1.9 s),
-with the first four seed 12 (a wrong position for 5.24 s), and with all five seed 11 (cb-2729t, wrong for 5.15 s after 12.6 s). The last was not traced;
-the limit of the fifth fix leaves no margin, and does not cover inferred positions. No run showed N208.
+with the first four seed 12 (a wrong position for 5.24 s), and with all five seed 11 (cb-2729t, wrong for 5.15 s after 12.6 s). The last comes from
+[the evidence age of inferred positions](benchmark-violations.md#n210-the-evidence-age-of-an-inferred-position), which the fifth fix does not concern. No run showed N208.
 
 The rules only withhold. The storm's coverage was 99.8% with them (seeds 7302 and 7303); their cost in the instances was not measured apart.

@@ -85,4 +85,4 @@ Single runs, at the commits of the time, with the gateways' priority raised in b
 | 0.5.0, `field_pegase`, 2201 | 0 | 979 / never | 6.0; 1.5, 4.0, none, 0.1, 0.3, 0.0 | **68.8** | none / 2.5 | **22** |
 
 `storm_poisson` showed 495.2 ± 1.2 MW for 487.9 at bus index 15501, for 3.7 s from 14.1 s. `field_pegase` published 158 versions, with a wrong position for 10.7 s
-(cb-14006f, after 24.3 s), a false reactive injection for 3.3 s, and inferred voltages that the reference does not determine. Neither was traced, nor run on 0.4.0.
+(cb-14006f, after 24.3 s), a false reactive injection for 3.3 s, and inferred voltages that the reference does not determine. [Their causes](benchmark-violations.md) were traced later.
