@@ -129,6 +129,7 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 |---|---|
 | [baseline](baseline.md) | The first measurement of the whole storm |
 | [figures-of-0.2.0](figures-of-0.2.0.md) | The figures with which later notes compare |
+| [figures-of-0.4.0](figures-of-0.4.0.md) | The storm as published with 0.4.0, against 0.3.0 |
 | [roofline](roofline.md) | What each stage needs, and what it takes |
 | [attempt-latency](attempt-latency.md) | Shortening an attempt |
 | [searches-at-full-size](searches-at-full-size.md) | Searches at 38,000 buses; continued in idle-searches |

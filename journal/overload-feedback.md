@@ -86,3 +86,34 @@ Single runs, at the commits of the time, with the gateways' priority raised in b
 
 `storm_poisson` showed 495.2 ± 1.2 MW for 487.9 at bus index 15501, for 3.7 s from 14.1 s. `field_pegase` published 158 versions, with a wrong position for 10.7 s
 (cb-14006f, after 24.3 s), a false reactive injection for 3.3 s, and inferred voltages that the reference does not determine. [Their causes](benchmark-violations.md) were traced later.
+
+## The release's comparison
+
+Three alternating pairs with new seeds, 0.4.0 (`0a40d80`) first, then 0.5.0 (`72fe5d7`), without debug logs. A script set the gateway processes of both to niceness -10, and
+96 GiB of memory had been written once. The last row is the final code, on another machine. [Performance](../docs/performance.md#the-storm) has the other measures.
+
+| Release, seed | Wait | Skipped flushes | Attempt p50, ms | Cores: all | Log | Workers | etcd | API | History | What-if | Simulator |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 0.4.0, 8101 | 724 | 1,509,672 | 1,074 | 15.55 | 6.46 | 4.85 | 1.27 | 0.87 | 0.93 | 1.00 | 9.9 |
+| 0.5.0, 8101 | 120 | 0 | 701 | 15.87 | 8.15 | 2.95 | 1.35 | 0.87 | 1.03 | 1.37 | 8.9 |
+| 0.4.0, 8102 | 94 | 0 | 516 | 15.59 | 8.15 | 2.71 | 1.25 | 0.67 | 1.18 | 1.51 | 9.6 |
+| 0.5.0, 8102 | 2 | 0 | 360 | 17.15 | 8.21 | 3.75 | 1.37 | 0.86 | 1.27 | 1.56 | 8.2 |
+| 0.4.0, 8103 | 1 | 0 | 259 | 16.87 | 8.10 | 4.55 | 1.17 | 0.73 | 0.93 | 1.26 | 8.9 |
+| 0.5.0, 8103 | 2 | 0 | 298 | 17.54 | 8.46 | 4.11 | 1.42 | 0.84 | 1.14 | 1.43 | 8.2 |
+| `9ad4361`, 8103 | 268 | 222,024 | 901 | 17.47 | 8.59 | 4.55 | 1.44 | 0.87 | 0.83 | 1.02 | 10.4 |
+
+**What the mechanisms cost.** Only the pair with seed 8103 is undisturbed, and no mechanism was switched off by itself, so the causes below are guesses.
+
+- **Cores: 0.67 more, or 4%.** Log nodes take 0.35 more, etcd 0.25, history 0.22, what-ifs 0.17 and API nodes 0.11; workers take 0.45 less. etcd is the most consistent:
+  1.35 to 1.44 cores in all four runs of 0.5.0, against 1.17 to 1.27, although 0.5.0 published fewer versions in that pair.
+- **The workers did not get cheaper.** They made 171 versions instead of 198, so their CPU for each is 4% higher. The median attempt took 15% longer, and its solve stage 206 ms instead of 157.
+- **Freshness:** p50 went from 539 to 584 ms, about the 39 ms by which an attempt grew, and p99 from 1,242 to 913 ms. One pair establishes neither: 0.5.0's other undisturbed run had 763 and 1,319.
+- **Coverage** went from 99.79 to 99.49%, and the longest false value from 0.44 s to none. Memory rose by 1.0 GiB.
+- **What-ifs got worse.** 0.4.0 answered all 23, with a p95 of 25 s; 0.5.0 left 4 unanswered, and 3 in its other undisturbed run. The likely cause is the
+  [fourth cascade](unit-statuses.md#cost), which costs about 50% more CPU for each job, while what-ifs got 14% more.
+- The disturbed runs do not show that 0.5.0 withstands a slow host better, since their waits differ sixfold. Writing the memory once did not prevent a wait of 724 s in the machine's first storm.
+
+**The final code collapsed on the second machine**: 43 versions, 82% coverage and a p50 of 5.8 s, without a violation. The simulator was 3.4 s late and skipped flushes, as in cause 2,
+despite its priority. That machine was slower beyond what its wait shows: installing and compiling took 232 s instead of 124, and in `field_pegase`, with a wait of 3 s, the log nodes took 2.9 cores instead
+of the earlier 1.5. That run published 94 versions instead of 158, with 51% coverage instead of 69. But the status latch and the check of unproven outages also changed after `72fe5d7`, and the two commits
+never ran on one machine, so **a regression is not excluded**. Alternate them next. `storm_poisson` did not run on the final code.
