@@ -46,7 +46,15 @@ def original(small_system, tmp_path_factory):
         location.rename(directory / "unmounted")
         run_command("credentials", "revoke", config_path, "bob")
         (directory / "unmounted").rename(location)
-        yield SimpleNamespace(directory=directory, location=location, credentials=credentials, cluster=supervisor)
+    return SimpleNamespace(directory=directory, location=location, credentials=credentials, config_path=config_path)
+
+
+@pytest.fixture
+def cluster(original):
+    """Only for the tests that need it running: `cluster reset` refuses a running cluster."""
+    with Supervisor(original.config_path) as supervisor:
+        supervisor.wait_until_ready()
+        yield supervisor
 
 
 @pytest.mark.parametrize(("keys_name", "revoked_names"), [("keys", ["ada", "bob"]), ("absent", ["ada"])])
@@ -62,7 +70,7 @@ def test_a_reset_undoes_no_revocation_that_was_found(original, tmp_path, monkeyp
             verifier.authenticate(original.credentials[name])
 
 
-def test_revoking_a_host_covers_the_certificates_issued_after_the_backup(original, tmp_path, monkeypatch):
+def test_revoking_a_host_covers_the_certificates_issued_after_the_backup(original, cluster, tmp_path, monkeypatch):
     monkeypatch.setenv("GRIDTWIN_KEY_DIRECTORY", str(original.directory / "keys"))
     lost, recovered = tmp_path / "lost", tmp_path / "recovered"
     shutil.copytree(original.directory / "grid", lost, ignore=shutil.ignore_patterns("data"))
@@ -72,9 +80,7 @@ def test_revoking_a_host_covers_the_certificates_issued_after_the_backup(origina
     async def request_status(export_name):
         peers = RpcPool(Security.for_node(load_config(tmp_path / export_name), ADDED_NODE))
         try:
-            await peers.get(original.cluster.config.get_node("api-0").rpc_address).call(
-                GetNodeStatus(), object, TIMEOUT_S
-            )
+            await peers.get(cluster.config.get_node("api-0").rpc_address).call(GetNodeStatus(), object, TIMEOUT_S)
         finally:
             peers.close()
 
@@ -83,7 +89,7 @@ def test_revoking_a_host_covers_the_certificates_issued_after_the_backup(origina
     add_node(recovered)
     export_host_directory(recovered, ADDED_NODE.host, tmp_path / "unused")
     run_command("credentials", "revoke", recovered, ADDED_NODE.host, "--host")
-    node_path = original.cluster.get_log_path("api-0").with_suffix("") / "credentials.registry"
+    node_path = cluster.get_log_path("api-0").with_suffix("") / "credentials.registry"
     wait_until(lambda: node_path.read_bytes() == (recovered / "secrets/credentials.registry").read_bytes())
     export_host_directory(recovered, ADDED_NODE.host, tmp_path / "reinstalled")
     asyncio.run(retry_while_unavailable(request_status, "reinstalled"))
