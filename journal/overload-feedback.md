@@ -117,3 +117,7 @@ Three alternating pairs with new seeds, 0.4.0 (`0a40d80`) first, then 0.5.0 (`72
 despite its priority. That machine was slower beyond what its wait shows: installing and compiling took 232 s instead of 124, and in `field_pegase`, with a wait of 3 s, the log nodes took 2.9 cores instead
 of the earlier 1.5. That run published 94 versions instead of 158, with 51% coverage instead of 69. But the status latch and the check of unproven outages also changed after `72fe5d7`, and the two commits
 never ran on one machine, so **a regression is not excluded**. Alternate them next. `storm_poisson` did not run on the final code.
+
+**The estimator's changes after 72fe5d7 do not explain the last collapse.** A replay of the first 8 s of `storm.toml --seed 8103`, at 2 million readings a second and a version
+every 300 ms, gave the same unknown values, searches' rounds and step delays at 72fe5d7 and c674c5e. An attempt took 674 and 704 ms of CPU for the whole grid, in one
+simultaneous pair on a busy machine. That leaves the host, or the changes to ingest; the two commits have not alternated on a cluster.
