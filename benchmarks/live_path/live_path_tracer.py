@@ -1,0 +1,153 @@
+"""Records when each node passes the boundaries of the live path's phases, and what it has spent by then.
+
+A mark is (name, as-of time in microseconds, *counters). The counters are cumulative seconds of the calling thread: wall
+time, CPU time, its part in the kernel, the wait for a core, and the CPU time of searches. A function that a commit
+lacks is skipped, so that one tracer serves both sides of a comparison; its phase then counts as part of the next.
+"""
+
+import functools
+import inspect
+import json
+import os
+import pkgutil
+import resource
+import threading
+import time
+
+import numpy as np
+
+FLUSH_INTERVAL_S = 1.0
+HOOKS = {
+    "sequencer": [
+        ("gridtwin.pipeline.sequencer:_Attempt.__init__", None, "started"),
+        ("gridtwin.pipeline.head:HeadWriter.commit_version", "committing", "committed"),
+    ],
+    "worker": [
+        ("gridtwin.pipeline.worker:Worker._run_attempt", "received", "stored"),
+        ("gridtwin.estimation.estimator:Estimator.estimate", "fetched", "labelled"),
+        ("gridtwin.estimation.estimator:Estimator._exchange_topology", "loaded", None),
+        ("gridtwin.estimation.boundary.merge_tree:MergeTreeSolver.solve", "condensed", "solved"),
+    ],
+    "api": [("gridtwin.api.feed:VersionFeed._load", None, "served")],
+}
+"""For each role: a function, and the marks of its start and its end."""
+SEARCH_FUNCTION = "gridtwin.estimation.estimator:Estimator.advance_deferred_search"
+
+
+def find_as_of_time(arguments, options):
+    """Return the as-of time that an argument or its attribute holds, or None."""
+    for argument in (*arguments[1:], *options.values(), *arguments[:1]):
+        value = getattr(argument, "as_of_us", argument)
+        if isinstance(value, int) and value > 10**15:
+            return value
+    return None
+
+
+def replace_function(path, decorate):
+    owner_path, _, attribute = path.rpartition(".")
+    # Release 0.4.0 has the pipeline's modules in `versions`.
+    for candidate in (owner_path, owner_path.replace(".pipeline.", ".versions.")):
+        try:
+            owner = pkgutil.resolve_name(candidate)
+            function = getattr(owner, attribute)
+        except (ImportError, AttributeError):
+            continue
+        setattr(owner, attribute, functools.wraps(function)(decorate(function)))
+        return
+
+
+class Tracer:
+    def __init__(self, path):
+        self._output = open(path, "a")  # noqa: SIM115
+        self._schedstat = os.open("/proc/thread-self/schedstat", os.O_RDONLY)
+        self._marks, self._search_s, self._solving_as_of_us = [], 0.0, None
+        threading.Thread(target=self._flush_marks, daemon=True).start()
+
+    def _flush_marks(self):
+        while True:
+            time.sleep(FLUSH_INTERVAL_S)
+            marks, self._marks = self._marks, []
+            self._output.write(json.dumps(marks) + "\n")
+            self._output.flush()
+
+    def add_mark(self, name, arguments, options):
+        if name is None:
+            return
+        as_of_us = find_as_of_time(arguments, options) or self._solving_as_of_us
+        if name == "fetched":
+            self._solving_as_of_us = as_of_us
+        system_s = resource.getrusage(resource.RUSAGE_THREAD).ru_stime
+        queued_s = int(os.pread(self._schedstat, 100, 0).split()[1]) / 1e9
+        self._marks.append((name, as_of_us, time.time(), time.thread_time(), system_s, queued_s, self._search_s))
+
+    def mark_calls(self, function, start_name, end_name):
+        def call(*arguments, **options):
+            self.add_mark(start_name, arguments, options)
+            result = function(*arguments, **options)
+            self.add_mark(end_name, arguments, options)
+            return result
+
+        async def call_async(*arguments, **options):
+            self.add_mark(start_name, arguments, options)
+            result = await function(*arguments, **options)
+            self.add_mark(end_name, arguments, options)
+            return result
+
+        return call_async if inspect.iscoroutinefunction(function) else call
+
+    def count_searches(self, function):
+        def call(*arguments, **options):
+            start_s = time.thread_time()
+            result = function(*arguments, **options)
+            self._search_s += time.thread_time() - start_s
+            return result
+
+        return call
+
+    def time_writes(self, function):
+        """Segments are opened with O_DSYNC, so a write's duration includes its sync."""
+
+        def call(*arguments):
+            start_s = time.time()
+            result = function(*arguments)
+            self._marks.append(("written", None, start_s, time.time() - start_s))
+            return result
+
+        return call
+
+
+def trace_clients(path):
+    from gridtwin.verification import checker
+
+    measure_freshness = checker.measure_freshness
+
+    def save_samples(simulation, record, findings):
+        """Append, for each step shown: its flush, its first version's as-of time and receipt, and its display."""
+        shown, updates = record.shown_steps, record.updates
+        steps = simulation.get_steps()[shown["step_index"]]
+        first = updates[np.searchsorted(np.maximum.accumulate(updates["as_of_us"]), steps["event_time_us"])]
+        columns = steps["flush_time_us"], first["as_of_us"], first["received_at_us"], shown["shown_at_us"]
+        samples = {
+            "interval_us": [simulation.measurement_start_us, simulation.end_us],
+            "steps": np.column_stack(columns).tolist(),
+            "updates": updates[["as_of_us", "received_at_us"]].tolist(),
+        }
+        with open(path, "a") as output:
+            output.write(json.dumps(samples) + "\n")
+        measure_freshness(simulation, record, findings)
+
+    checker.measure_freshness = save_samples
+
+
+def install_tracer(directory, name):
+    path, role = os.path.join(directory, name + ".jsonl"), name.split("-")[0]
+    if role == "clients":
+        trace_clients(path)
+        return
+    tracer = Tracer(path)
+    for function_path, start_name, end_name in HOOKS.get(role, ()):
+        replace_function(function_path, functools.partial(tracer.mark_calls, start_name=start_name, end_name=end_name))
+    if role == "worker":
+        replace_function(SEARCH_FUNCTION, tracer.count_searches)
+    elif role == "log":
+        os.pwrite, os.pwritev = tracer.time_writes(os.pwrite), tracer.time_writes(os.pwritev)

@@ -1,0 +1,163 @@
+"""Prints where the time of a traced run went. Usage: report.py RUN_DIRECTORY [SECTION...]. Times are in ms."""
+
+import json
+import sys
+from collections import Counter, defaultdict
+from pathlib import Path
+
+import numpy as np
+
+WORKER_PHASES = {
+    "request": "received",
+    "frames": "fetched",
+    "load": "loaded",
+    "condense": "condensed",
+    "tree": "solved",
+    "labels": "labelled",
+    "store": "stored",
+}
+"""Each phase and the mark that ends it. Further rounds count as labels."""
+WALL, CPU, SYSTEM, QUEUED, SEARCH = range(5)
+FIGURES = {
+    "p50": "freshness_p50_ms",
+    "p99": "freshness_p99_ms",
+    "breaker": "breaker_freshness_p99_ms",
+    "area": "worst_area_freshness_p95_ms",
+    "gap": "max_version_gap_ms",
+    "versions": "version_count",
+    "ack50": "acknowledgement_p50_ms",
+    "ack99": "acknowledgement_p99_ms",
+    "never": "never_shown_sample_count",
+    "GiB": "server_memory_gib",
+    "error": "error_ratio",
+    "coverage": "coverage",
+    "3sigma": "three_sigma_fraction",
+    "whatif50": "what_if_p50_s",
+    "whatif95": "what_if_p95_s",
+    "history50": "history_p50_s",
+    "history95": "history_p95_s",
+    "violations": "violation_count",
+    "cores": "server_cores",
+    **{role: f"role_{role}_cores" for role in ("log", "worker", "etcd", "api", "history", "whatif")},
+    **{part: f"{part}_cores" for part in ("gateways", "stolen")},
+}
+
+
+def read_lines(path):
+    return [json.loads(line) for line in path.read_text().splitlines(keepends=True) if line.endswith("\n")]
+
+
+def format_row(values):
+    return " ".join(f"{value:.0f}" for value in values)
+
+
+class Trace:
+    def __init__(self, directory):
+        self.clients = [item for path in directory.glob("clients-*.jsonl") for item in read_lines(path)]
+        self.start_us, self.end_us = self.clients[0]["interval_us"]
+        self.marks = defaultdict(lambda: defaultdict(dict))
+        """By as-of time, name and node: the counters of the first such mark."""
+        self.writes = defaultdict(list)
+        for path in sorted(set(directory.glob("*.jsonl")) - set(directory.glob("clients-*"))):
+            for name, as_of_us, *counters in (mark for marks in read_lines(path) for mark in marks):
+                if name != "written":
+                    self.marks[as_of_us][name].setdefault(path.stem, 1e3 * np.array(counters))
+                elif self.start_us <= 1e6 * counters[0] < self.end_us:
+                    self.writes[path.stem.rpartition("-")[0]].append(1e3 * counters[1])
+        self.receipts = defaultdict(list)
+        for as_of_us, received_at_us in (update for client in self.clients for update in client["updates"]):
+            self.receipts[as_of_us].append(received_at_us / 1e3)
+        self.versions = sorted(
+            time_us for time_us in self.receipts if self.start_us <= time_us < self.end_us and self.marks[time_us]
+        )
+        self.phases = {p: m for p, m in WORKER_PHASES.items() if any(self.marks[t][m] for t in self.versions)}
+
+    def get_times(self, as_of_us, name):
+        return [counters[WALL] for counters in self.marks[as_of_us][name].values()]
+
+    def print_samples(self):
+        """Divide freshness samples among the phases. A phase ends when its last node leaves it."""
+        ends = {"lag": "started", **self.phases, "commit": "committed"}
+        rows = []
+        for flush_us, as_of_us, received_us, shown_us in (step for client in self.clients for step in client["steps"]):
+            times = [max(self.get_times(as_of_us, name), default=0) for name in ends.values()]
+            times = np.minimum(np.maximum.accumulate([as_of_us / 1e3, *times]), received_us / 1e3)
+            rows.append(
+                [(shown_us - flush_us) / 1e3, *np.diff([flush_us / 1e3, *times, received_us / 1e3, shown_us / 1e3])]
+            )
+        table = np.array(sorted(rows))
+        print("samples: total as_of", *ends, "deliver later")
+        for low, high in ((40, 60), (90, 99), (99, 100)):
+            print(f"p{low}-{high}", format_row(table[len(table) * low // 100 : len(table) * high // 100].mean(axis=0)))
+        intervals = format_row(np.percentile(np.diff(self.versions) / 1e3, (50, 99)))
+        print(f"later {100 * np.mean(table[:, -1] > 1):.2f}%; interval p50 p99 {intervals}")
+
+    def print_phases(self):
+        """Print medians over versions for the completion times, and means for the use of time and the tail's causes."""
+        print("phase: half 90% last, its p99 | compute system search queued blocked | excess: start cpu queued blocked")
+        previous, last_workers = None, Counter()
+        for phase, name in self.phases.items():
+            completions, uses, excesses = [], [], []
+            for as_of_us in self.versions:
+                marks, times = self.marks[as_of_us], self.get_times(as_of_us, name)
+                if not times:
+                    continue
+                completions.append(np.percentile(times, (50, 90, 100)) - as_of_us / 1e3)
+                if workers := sorted(marks[name].keys() & marks[previous].keys(), key=lambda w: marks[name][w][WALL]):
+                    spent = np.array([marks[name][worker] - marks[previous][worker] for worker in workers])
+                    blocked = spent[:, WALL] - spent[:, CPU] - spent[:, QUEUED]
+                    compute = spent[:, CPU] - spent[:, SYSTEM] - spent[:, SEARCH]
+                    use = np.column_stack([compute, spent[:, [SYSTEM, SEARCH, QUEUED]], blocked])
+                    uses.append(use[: max(1, len(workers) * 9 // 10)].mean(axis=0))
+                    starts = [marks[previous][worker][WALL] for worker in workers]
+                    causes = np.column_stack([starts, spent[:, [CPU, QUEUED]], blocked])
+                    excesses.append(causes[-1] - causes.mean(axis=0))
+                    last_workers[workers[-1]] += name == "labelled"
+            columns = [format_row(np.mean(rows, axis=0)) for rows in (uses, excesses) if rows]
+            print(phase, self.format_completions(completions), *(f"| {column}" for column in columns))
+            previous = name
+        for phase, get_times in (
+            ("commit", lambda as_of_us: self.get_times(as_of_us, "committed")),
+            ("api", lambda as_of_us: self.get_times(as_of_us, "served")),
+            ("clients", self.receipts.get),
+        ):
+            if rows := [np.percentile(get_times(t), (50, 90, 100)) - t / 1e3 for t in self.versions if get_times(t)]:
+                print(phase, self.format_completions(rows))
+        print("last to label:", *(f"{worker} {count}" for worker, count in last_workers.most_common(3)))
+
+    @staticmethod
+    def format_completions(rows):
+        return f"{format_row(np.median(rows, axis=0))}, {np.percentile(np.array(rows)[:, -1], 99):.0f}"
+
+    def print_disks(self):
+        print("synchronous writes, count p50 p99 max:", end="")
+        for shard, durations in self.writes.items():
+            print(f" {shard} {len(durations)}", *(f"{v:.1f}" for v in np.percentile(durations, (50, 99, 100))), end=";")
+        print()
+
+
+def print_figures(directory):
+    report = json.loads((directory / "report.json").read_text())
+    print(
+        *(
+            f"{name}={report[key]:.{3 if key.endswith('cores') else 4}g}"
+            for name, key in FIGURES.items()
+            if report.get(key) is not None
+        )
+    )
+    for line in report["violations"][:2]:
+        print(line[:170])
+
+
+def main():
+    directory, sections = Path(sys.argv[1]), sys.argv[2:] or ["samples", "phases", "disks", "figures"]
+    trace = Trace(directory) if set(sections) - {"figures"} and any(directory.glob("clients-*")) else None
+    for section in sections:
+        if section == "figures":
+            print_figures(directory)
+        elif trace is not None:
+            getattr(trace, f"print_{section}")()
+
+
+if __name__ == "__main__":
+    main()
