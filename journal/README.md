@@ -84,7 +84,7 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [exact-zeros](exact-zeros.md) | Why one gateway's zeros prove no outage |
 | [gateway-disputes](gateway-disputes.md) | Gateways that freeze but keep their noise |
 | [late-gateways](late-gateways.md) | False values beside late and silent gateways |
-| [benchmark-violations](benchmark-violations.md) | Causes of N210, E27 and E29, and their fixes, which are not applied yet |
+| [benchmark-violations](benchmark-violations.md) | Causes of N210, E27 and E29, and their fixes |
 | [final-checks](final-checks.md) | The last check of every state's labels and sigmas |
 
 ## History, what-ifs and alarms

@@ -1,12 +1,12 @@
 # The remaining violations of the benchmark scenarios
 
-Three runs had wrong answers without a known cause. Each was traced in virtual time with `benchmarks.replay.scenario`. **No fix is in the product yet.**
-Two are finished as patches against commit `94a03d5`. "0.4.0" below is commit `9f94d51`, which adds only the fix that lets `field_pegase` run.
+Three runs had wrong answers without a known cause. Each was traced in virtual time with `benchmarks.replay.scenario`.
+"0.4.0" below is commit `9f94d51`, which adds only the fix that lets `field_pegase` run.
 
 | ID | Symptom | Cause | In 0.4.0 | Fix |
 |---|---|---|---|---|
-| N210 | A wrong position for 5.15 s | An old conclusion is published with the age of new readings | Not run | [Patch](../experiments/position_ages.patch) |
-| E27 | An injection 7 MW off for 3.7 s | One version is wrong, and the checker then stalls | Not run | [Patch](../experiments/checker_stall.patch) |
+| N210 | A wrong position for 5.15 s | An old conclusion is published with the age of new readings | Not run | Positions are dated by their support |
+| E27 | An injection 7 MW off for 3.7 s | One version is wrong, and the checker then stalls | Not run | The checker reads single cells |
 | E29 | Inferred voltages that no reading determines | An estimated tap counts as known | Yes | Design |
 | E29 | cb-14006f wrong for 10.7 s | No reading shows the trip | Yes | None is possible for the trip itself |
 
@@ -30,18 +30,19 @@ inferred closed, like these; its own lead was not reproduced.
 | A fused reading has the age of its newest sensor, although an older one supplies the flow | cb-1860f | 0.01 s |
 
 **The fix** dates a position by the readings that support it. A conclusion records, for each branch, the age of its oldest flow reading, or else of those at its buses, or else
-of the region. That age grows until the next conclusion, and crosses ties in their records. Only a significant flow renews `closed`, with the age of its oldest fused sensor.
+of the region. That age grows until the next conclusion, and crosses ties in their records. Only a significant flow renews `closed`, with the age of its oldest fused sensor, or of its newest if the flow is over 12 sigmas of its least accurate one.
 A position from a checkpoint counts as 5 s old until its first search. The added age is limited to 5 s, so the final check of labels withholds nothing more; the clients expire the position.
 
 | The three replays | Positive leads | Known positions | Of those, unexpired half an interval after receipt |
 |---|---|---|---|
 | Before | 23 | 586,846 | 552,756 |
 | Conclusions dated, by each reading's newest sensor | 1 | 585,597 | 535,596 |
-| By its oldest sensor (the patch) | 0 | 585,510 | 430,290 |
+| By its oldest sensor | 0 | 585,510 | 430,290 |
+| By its newest sensor if the flow is over 12 sigmas, else by its oldest (adopted) | 0 | 585,551 | 501,868 |
 
-The last step costs a fifth of the positions on display while gateways are 3 s late and most statuses are missing. It is the only variant without a counterexample.
-Two of the patch's four tests fail without it. With it, `tests/estimation` and `tests/history` pass. No benchmark has run on it,
-and its cost in the storm was not measured. Inferred positions of new past states get other ages too. `docs/labels.md` needs a sentence on the age.
+Dating every flow by its oldest sensor cost 22% of the positions on display while gateways are 3 s late and most statuses are missing. Most of that was needless.
+The vote fuses only sensors that agree within 6 sigmas, so if their mean is over 12, the newest shows a flow by itself. The counterexample was a smaller flow.
+The adopted rule costs 9%. Inferred positions of new past states get other ages too.
 
 It remains open that:
 
@@ -62,10 +63,10 @@ candidate with each true state of the last 5 s, and loads the whole grid for eac
 | `find_errors` at 13.6 s, CPU-seconds | No false value | That one |
 |---|---|---|
 | Before | 0.03 | 4.9 |
-| With the patch, which reads only the candidates' cells | 0.03 | 0.03 |
+| After the fix, which reads only the candidates' cells | 0.03 | 0.03 |
 
 So in this scenario any false version is reported as a violation, and the versions during the stall go unchecked. The original run was not recorded, so this rests on the match of value, time
-and duration. Durations of false values in other runs with many true states, such as `field_pegase`, can be too long as well. The patch changes no limit and no verdict on a version. With it, `tests/verification` and the other tests that use the checker directly pass.
+and duration. Durations of false values in other runs with many true states, such as `field_pegase`, can be too long as well. The fix changes no limit and no verdict on a version.
 
 ## E29: `field_pegase.toml --seed 2201`
 

@@ -12,6 +12,7 @@ from gridtwin.model.tables import select_rows
 from gridtwin.model.validation import find_home_buses
 from gridtwin.protocol import batch
 from gridtwin.simulator.simulation import Truth
+from gridtwin.verification.field import list_cells
 
 TICK_US = 20_000
 WARMUP_S = 6.0
@@ -145,6 +146,10 @@ class OutsideField:
 
     def _find_row(self, time_us):
         return max(int(np.searchsorted(self.flow_times_us, time_us, "right")) - 1, 0)
+
+    def get_true_cells(self, time_us, cells):
+        truth = self.get_truth(time_us)
+        return list_cells(truth.buses, truth.branches)[cells]
 
     def get_truth(self, time_us):
         flow, grid, breakers = self._flows[self._find_row(time_us)], self.system.grid, self.system.breakers

@@ -11,8 +11,8 @@ from gridtwin.model.sensors import FIRST_BRANCH_KIND, Position, Readings, Sensor
 from gridtwin.model.state import Label, create_unknown_state
 from gridtwin.verification import records
 from gridtwin.verification.exemptions import measure_non_exempt_durations
-from gridtwin.verification.false_values import ErrorMonitor, check_past_state
-from gridtwin.verification.field import get_true_quantities
+from gridtwin.verification.false_values import ErrorFinder, ErrorMonitor, check_past_state
+from gridtwin.verification.field import get_true_quantities, list_cells
 from gridtwin.verification.network import get_sensor_rows
 from gridtwin.verification.summary import Findings
 
@@ -43,6 +43,10 @@ class StaticField:
 
     def _list_metered_buses(self):
         return self.system.sensors.element_index[self.system.sensors.kind == SensorKind.P_INJECTION_MW]
+
+    def get_true_cells(self, time_us, cells):
+        truth = self.get_truth(time_us)
+        return list_cells(truth.buses, truth.branches)[cells]
 
     def get_truth(self, time_us):
         return self.truth if time_us < self.step_us else self.later_truth
@@ -188,3 +192,20 @@ def test_dead_bus_shown_live_is_exempt_only_behind_uncontradicted_closed_statuse
     field.is_present[is_status] = evidence != "missing"
     findings = check_display(field, state, 5.1)
     assert findings.maxima["wrong_energization_max_s"] == pytest.approx(0 if is_exempt else 5.1)
+
+
+def test_a_false_value_loads_only_the_truth_of_its_as_of_time(field, monkeypatch):
+    field.flow_times_us, times_us = np.arange(0, 10_000_000, 20_000), []
+    cells = list_cells(field.truth.buses, field.truth.branches)
+    monkeypatch.setattr(field, "get_true_cells", lambda time_us, indices: cells[indices])
+    monkeypatch.setattr(field, "get_truth", lambda time_us: times_us.append(time_us) or field.truth)
+    assert len(ErrorFinder(field).find_errors(shift_injection(field, 50.0), 8_000_000, 8_000_000).values) == 1
+    assert times_us == [8_000_000]
+
+
+def test_the_cells_of_a_simulation_equal_its_truth(simulation):
+    for time_us in simulation.flow_times_us[[0, -1]].tolist():
+        truth = simulation.get_truth(time_us)
+        expected = list_cells(truth.buses, truth.branches)
+        cells = np.setdiff1d(np.arange(len(expected)), 4 * np.arange(len(truth.buses)) + SensorKind.ANGLE_DEG)
+        np.testing.assert_array_equal(simulation.get_true_cells(time_us, cells), expected[cells])

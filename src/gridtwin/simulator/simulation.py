@@ -111,6 +111,15 @@ class Simulation:
         )
 
     @cached_property
+    def _cell_columns(self) -> Int64Array:
+        buses, ends = split_row(self.system.grid, np.arange(self.tables.truth.shape[1]))
+        return np.concatenate([buses[:, :ISLAND_COLUMN].ravel(), ends[..., :2].ravel()])
+
+    def get_true_cells(self, time_us: int, cells: Int64Array) -> FloatArray:
+        """`cells` index the values of all buses, followed by the flows of all branches. Angles lack their drift."""
+        return np.asarray(self.tables.truth[self._find_row(time_us), self._cell_columns[cells]], np.float64)
+
+    @cached_property
     def _perturbed_grid(self) -> Grid:
         return perturb_parameters(self.system.grid, self.scenario.grid, create_generator(self.seed, "truth"))
 

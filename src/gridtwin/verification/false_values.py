@@ -38,6 +38,9 @@ class ErrorFinder:
     def __init__(self, field: Field) -> None:
         self._field, grid = field, field.system.grid
         self._min_error = MIN_FALSE_ERRORS.repeat(np.diff(get_kind_offsets(grid)))
+        cells = np.arange(4 * (len(grid.buses) + len(grid.branches))).reshape(-1, 4)
+        row_cells = flatten_tables(grid, cells[: len(grid.buses)], cells[len(grid.buses) :])
+        self._row_cells = np.nan_to_num(row_cells).astype(np.int64)
         times_us = field.flow_times_us
         window_counts = np.searchsorted(times_us, times_us + MAX_READING_AGE_US) - np.arange(len(times_us))
         self._get_truth = lru_cache(int(window_counts.max()) + 4)(self._load_truth)
@@ -60,9 +63,11 @@ class ErrorFinder:
         limit = np.maximum(FALSE_VALUE_SIGMAS * sigma, self._min_error)
         true_value, positions, is_energized = self._get_truth(flows[0])
         rows = np.flatnonzero(np.abs(value - true_value) > limit)
-        for flow_index in flows[1:]:
+        # Loading each whole truth would take seconds, which the caller would count as the error's duration.
+        for time_us in self._field.flow_times_us[flows[1:]].tolist():
             if len(rows):
-                rows = rows[np.abs(value[rows] - self._get_truth(flow_index)[0][rows]) > limit[rows]]
+                earlier_value = self._field.get_true_cells(time_us, self._row_cells[rows]).astype(np.float32)
+                rows = rows[np.abs(value[rows] - earlier_value) > limit[rows]]
         values = _create_errors(rows, value, true_value)
         values["sigma"] = sigma[rows]
         breakers, buses = (

@@ -24,6 +24,9 @@ class Field(Protocol):
 
     def get_truth(self, time_us: int) -> Truth: ...
 
+    def get_true_cells(self, time_us: int, cells: Int64Array) -> FloatArray:
+        """Return `cells` of `list_cells`, none of them an angle, without loading the whole truth."""
+
     def get_true_grid(self, time_us: int) -> Grid: ...
 
     def get_delivered_readings(
@@ -47,6 +50,11 @@ def flatten_tables(grid: Grid, buses: RecordArray, branches: RecordArray) -> Flo
     quantities = np.full(len(rows), np.nan)
     quantities[get_bus_table(grid, rows)], quantities[get_branch_table(grid, rows)] = buses, branches[:, :4]
     return quantities
+
+
+def list_cells(buses: RecordArray, branches: RecordArray) -> RecordArray:
+    """Return the four values of each bus, followed by the four flows of each branch."""
+    return np.concatenate([buses.ravel(), branches[:, :4].ravel()])
 
 
 def get_true_quantities(grid: Grid, truth: Truth) -> FloatArray:

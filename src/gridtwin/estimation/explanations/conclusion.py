@@ -20,6 +20,7 @@ from gridtwin.estimation.explanations.hypotheses import GATEWAY_KINDS, KNOWN_CHA
 from gridtwin.estimation.explanations.model_errors import close_outer_loops, compute_angle_variances, score_model_levels
 from gridtwin.estimation.explanations.newer_readings import find_unconfirmed_faults
 from gridtwin.estimation.explanations.openings import bound_openings
+from gridtwin.estimation.explanations.position_ages import compute_position_ages_us
 from gridtwin.estimation.explanations.protection import find_angle_conflicts, measure_protection_variances
 from gridtwin.estimation.explanations.rivals import divide_rivals, measure_rival_variances
 from gridtwin.estimation.explanations.score import Analysis, Assumptions
@@ -72,6 +73,8 @@ class Conclusion:
     """Of the error that a further fault, which no residual would show, may cause in each estimate."""
     positions: ByteArray
     """For each end, the plausible hypotheses about its branch; 0 where the reports stand."""
+    position_ages_us: Int64Array
+    """For each end, the age of the readings behind `positions`, at the search's as-of time."""
     is_bounded: BoolArray
     """For each end, whether its branch keeps its equations although `positions` includes open ones."""
     opening_variances: FloatArray
@@ -198,6 +201,8 @@ def conclude_search(
         return selected
 
     is_paired = source.ends < 2 * region.branch_count
+    end_bus = layout.end_bus[: 2 * region.branch_count]
+    position_ages_us = compute_position_ages_us(hypotheses.evidence.readings, region.bus_count, end_bus)
     elements = source.elements, source.source_elements, len(own.readings)
     branches = source.ends[is_paired] // 2, source.source_ends[is_paired], len(own.ends)
     buses = source.buses, source.source_buses, len(own.shunts)
@@ -218,6 +223,7 @@ def conclude_search(
         parameter_variances=select(variances, *published),
         protection_variances=select(protection_variances, *published),
         positions=select(positions, *branches),
+        position_ages_us=select(position_ages_us, *branches),
         is_bounded=select(is_bounded, *branches),
         opening_variances=select(opening_variances, *published),
         reports=select(hypotheses.branch_ends["report"], *branches),

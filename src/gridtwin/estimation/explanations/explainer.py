@@ -28,6 +28,7 @@ from gridtwin.estimation.network import corrections
 from gridtwin.estimation.network.layout import DEAD, Tables
 from gridtwin.estimation.parameters import CHANGED_ANGLE_SIGMA_RAD
 from gridtwin.model.frame import NO_AGE_US
+from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.state import SettingKind
 
 STEP_SOLVE_COUNT = 2
@@ -118,6 +119,7 @@ class Explainer:
     def clear(self) -> None:
         self._aligner.forget_events()
         self.conclusion: Conclusion | None = None
+        self._tables.ends["conclusion_age_us"] = MAX_READING_AGE_US  # A checkpoint's positions have no time.
         self.model_costs = np.zeros(LEVEL_COUNT)
         """The recent conclusions' mean score of each of GRID_MODEL_SIGMAS."""
         self._model_sigma = 0.0
@@ -229,6 +231,7 @@ class Explainer:
         self._attempts_since_conclusion += 1
         self._attempts_since_conflict += 1
         is_concluded = self.advance_search(Budget(0))
+        self._write_conclusion_ages()
         if self._running is not None and not 0 <= as_of_us - self._running.as_of_us <= parameters.MAX_SNAPSHOT_AGE_US:
             # The next search continues from the best explanation so far.
             self._idle_at_us = self._running.requested_at_us
@@ -485,6 +488,12 @@ class Explainer:
         ends["is_distrusted"] = np.isin(ends["gateway"], gateways) if gateways else False
         ends["assumed_report"].reshape(-1, 2)[own_ends // 2] = conclusion.reports[own_ends]
         buses["has_missing_load"] = conclusion.has_missing_load
+        self._write_conclusion_ages()
+
+    def _write_conclusion_ages(self) -> None:
+        if self.conclusion is not None:
+            ages_us = self.conclusion.position_ages_us + (self._as_of_us - self._concluded_as_of_us)
+            self._tables.ends["conclusion_age_us"] = np.minimum(ages_us, MAX_READING_AGE_US)
 
     def _adopt_settings(self, conclusion: Conclusion) -> None:
         """Give their equations to the unknown taps and shunts that `conclusion` has estimated, and to no others."""

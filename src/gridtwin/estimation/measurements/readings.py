@@ -94,6 +94,17 @@ def is_significant(row: RecordArray) -> bool:
 
 
 @compile_inline
+def get_nonzero_age_us(row: RecordArray, past: RecordArray) -> int:
+    """Return the age at which a significant fused reading shows that its quantity was not 0.
+
+    The vote fuses sensors that agree within SIGNIFICANT_SIGMAS. Beyond twice that, the newest one is significant too.
+    """
+    sensor_variance = max(past["variance"] * row["sensor_count"], past["max_sensor_sigma"] ** 2)
+    is_unanimous = row["measured"] ** 2 > (2 * SIGNIFICANT_SIGMAS) ** 2 * sensor_variance
+    return widen_integer(row["age_us"] if is_unanimous else past["oldest_age_us"])
+
+
+@compile_inline
 def update_reading_weight(row: RecordArray, past: RecordArray) -> None:
     row["reading_weight"] = min(1 / (past["variance"] + past["hidden_variance"] + past["doubt_variance"]), MAX_WEIGHT)
 

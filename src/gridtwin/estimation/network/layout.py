@@ -133,6 +133,7 @@ END_DTYPE = np.dtype(
         ("breaker", "i4"),  # The row in the frame; -1 without one.
         ("gateway", "i4"),  # Of the breaker's sensor, within the area.
         ("change_age_us", "i4"),  # Since the breaker last operated.
+        ("conclusion_age_us", "i4"),  # Of the readings behind the branch's `plausible`; at most MAX_READING_AGE_US.
         ("switched_flow", "f4"),  # The estimated flow before that.
         ("opened_at_us", "i8"),  # 0 while it is closed.
         ("refuted_at_us", "i8"),
@@ -200,6 +201,7 @@ ROW_DTYPE = np.dtype(
 HISTORY_DTYPE = np.dtype(
     [
         ("sensor_sigma", "f4"),
+        ("max_sensor_sigma", "f4"),  # Of the least accurate of the quantity's redundant sensors.
         ("variance", "f4"),  # Of the fused reading.
         ("oldest_age_us", "i4"),
         ("hidden_variance", "f4"),  # For a step nearby that its sensor would not have reported.
@@ -285,6 +287,7 @@ TIE_END_DTYPE = np.dtype(
         ("q_variance", "<f4"),
         ("age_us", "<i4"),  # Of the readings behind the flow.
         ("change_age_us", "<i4"),
+        ("conclusion_age_us", "<i4"),  # 0 without `plausible`.
         ("component", "<i4"),
         ("step_size", "<f4"),  # Of a new step that the tie may carry; otherwise 0.
         ("step_age_us", "<i4"),

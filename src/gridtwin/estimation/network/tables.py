@@ -184,13 +184,16 @@ class TableBuilder:
         buses["gateway"][home_bus] = quantity_map["gateway"]
         sigma = np.full(len(kind), np.inf)
         unit_scales = compute_unit_scales(grid, select_rows(system.sensors, sensors))
-        np.minimum.at(sigma, sensor_quantity, unit_scales * system.sensors.sigma[sensors])
+        sensor_sigmas = unit_scales * system.sensors.sigma[sensors]
+        np.minimum.at(sigma, sensor_quantity, sensor_sigmas)
         sigma *= quantity_map["scale"]
         row_count = 2 * (link_start + len(ends))
         history = np.zeros(row_count, layout.HISTORY_DTYPE)
         history["gateway"] = -1
         history["gateway"][quantity_map["row"]] = quantity_map["gateway"]
         history["sensor_sigma"][quantity_map["row"]] = sigma
+        targets = quantity_map[sensor_quantity]
+        np.maximum.at(history["max_sensor_sigma"], targets["row"], sensor_sigmas * targets["scale"])
         history["bus"][quantity_map["row"]], history["end"][quantity_map["row"]] = home_bus, end_index
 
         is_power = (kind >= SensorKind.P_INJECTION_MW) & ~is_current

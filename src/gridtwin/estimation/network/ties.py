@@ -79,6 +79,7 @@ def describe_tie_ends(tables: Tables, is_estimated: bool, is_global: bool, tie_t
         record.component, record.report = tables.buses[end.bus].component, end.report
         record.step_size, record.step_age_us = end.step_size if end.is_step_new else 0.0, end.step_age_us
         record.plausible, record.assumed_far_report = branch.plausible, tables.ends[index ^ 1].assumed_report
+        record.conclusion_age_us = end.conclusion_age_us if branch.plausible else 0
         copy_correction(branch.estimated, record.correction)
         record.silence = 0
         record.flags = TIE_UNEXPLAINED * tables.buses[end.bus].is_unexplained | end.drop_flags

@@ -13,6 +13,7 @@ from gridtwin.estimation.compilation import (
 )
 from gridtwin.estimation.measurements.readings import (
     DEAD_VOLTAGE_PU,
+    get_nonzero_age_us,
     get_observed_excess,
     is_determined,
     is_observed,
@@ -47,6 +48,7 @@ from gridtwin.estimation.parameters import (
     REFUTATION_SIGMAS,
 )
 from gridtwin.model.frame import NO_AGE_US, Evidence
+from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.state import Label, Reason, ValueFlag
 
 _UNKNOWN, _OBSERVED, _INFERRED = int(Label.UNKNOWN), int(Label.OBSERVED), int(Label.INFERRED)
@@ -342,16 +344,34 @@ def _is_zero_flow_disputed(tables: Tables, index: int) -> bool:
 
 
 @compile_helper
-def _shows_flow(tables: Tables, index: int) -> bool:
-    """Return whether a trusted reading since the latest operation shows active power through end `index`'s branch."""
-    change_age_us = min(tables.ends[index].change_age_us, tables.ends[index ^ 1].change_age_us)
+def _get_flow_age_us(tables: Tables, index: int) -> int:
+    """Return the age of a trusted reading since the latest operation that shows P through end `index`'s branch.
+
+    The result is NO_AGE_US without such a reading.
+    """
+    change_age_us, age_us = min(tables.ends[index].change_age_us, tables.ends[index ^ 1].change_age_us), NO_AGE_US
     for end_index in (index, index ^ 1):
         row_index = 2 * (tables.flow_start + end_index)
-        is_newer = tables.history[row_index].oldest_age_us + EVENT_SPREAD_US < change_age_us
-        loss = abs(tables.ends[end_index].open_term.real)
-        if is_newer and is_significant(tables.rows[row_index]) and abs(tables.rows[row_index].measured) > 2 * loss:
-            return True
-    return False
+        row, past = tables.rows[row_index], tables.history[row_index]
+        is_newer = past.oldest_age_us + EVENT_SPREAD_US < change_age_us
+        if is_newer and is_significant(row) and abs(row.measured) > 2 * abs(tables.ends[end_index].open_term.real):
+            age_us = min(age_us, get_nonzero_age_us(row, past))
+    return age_us
+
+
+@compile_helper
+def _get_support_age_us(tables: Tables, tie_table: RecordArray, index: int, is_closed: bool) -> int:
+    """Return the age of the flow or the conclusion that gives end `index` its position; 0 without either.
+
+    A conclusion has not seen the readings that have arrived since its search began.
+    """
+    end, far_end = tables.ends[index], tables.ends[index ^ 1]
+    age_us = end.conclusion_age_us if tables.branches[index // 2].plausible else 0
+    age_us = max(age_us, 0 if far_end.is_own else tie_table[far_end.tie_slot].conclusion_age_us)
+    flow_age_us = _get_flow_age_us(tables, index) if is_closed else NO_AGE_US
+    if flow_age_us < NO_AGE_US:
+        age_us = min(age_us or MAX_READING_AGE_US, flow_age_us)
+    return widen_integer(age_us)
 
 
 @compile_entry
@@ -377,7 +397,7 @@ def label_breakers(tables: Tables, tie_table: RecordArray, evidence: RecordArray
             may_be_closed == may_be_open
             or (branch.is_overdue and not end.is_override and not may_be_closed)
             or _is_opening_disputed(tables, index)
-            or (not may_be_closed and _shows_flow(tables, index))
+            or (not may_be_closed and _get_flow_age_us(tables, index) < NO_AGE_US)
             or (
                 tables.buses[end.bus].is_conflicted
                 and end.report != OPEN
@@ -400,6 +420,7 @@ def label_breakers(tables: Tables, tie_table: RecordArray, evidence: RecordArray
             age_us = max(get_evidence_age(tables, index), far_age_us)
             for row_index in range(2 * tables.link_start if age_us < 0 else 0):
                 age_us = max(age_us, tables.rows[row_index].age_us if is_observed(tables.rows[row_index]) else 0)
+            age_us = max(age_us, _get_support_age_us(tables, tie_table, index, may_be_closed))
             target.label, target.reason, target.evidence_age_us = _INFERRED, _FROM_FLOWS, age_us
             is_distrusted = report.evidence == _FRESH and end.silence_us == 0 and target.position != report.position
             target.flags = _CONFLICT if (is_inferred and reported != UNREPORTED) or is_distrusted else 0

@@ -1,0 +1,42 @@
+"""Clients expire a position by its evidence age, so that age must be of readings which support the position."""
+
+import numpy as np
+import pytest
+
+from gridtwin.estimation.estimator import Estimator
+from gridtwin.model.sensors import Position, SensorKind
+from gridtwin.model.state import Label
+from tests.estimation.support import POWER_KINDS, create_case, create_system, find_meshed_branches
+
+INTERVAL_US = 600_000
+
+
+def estimate_without_statuses(system, unmetered_branches):
+    """Return the breakers of a live version whose latest search has read the readings of INTERVAL_US earlier."""
+    estimator, cases = Estimator(system), [create_case(system, 1, time_s=-INTERVAL_US / 1e6), create_case(system, 2)]
+    for case in cases:
+        case.is_present[system.sensors.kind == SensorKind.BREAKER] = False
+        is_flow = np.isin(system.sensors.kind, [*POWER_KINDS[2:], SensorKind.CURRENT_KA])
+        case.is_present[is_flow & np.isin(system.sensors.element_index, unmetered_branches)] = False
+    cases[0].estimate_after_search(estimator)
+    return cases[1].estimate(estimator, is_live=True).breakers
+
+
+@pytest.mark.parametrize("is_tie", [False, True])
+def test_a_concluded_position_has_the_age_of_the_readings_of_its_search(is_tie):
+    system = create_system(1000, 16)
+    branches = find_meshed_branches(system, is_tie, 5)
+    breakers = estimate_without_statuses(system, branches)[np.isin(system.breakers.branch_index, branches)]
+    inferred = breakers[breakers["label"] == Label.INFERRED]
+    assert len(inferred) >= len(breakers) / 2
+    assert (inferred["position"] == Position.CLOSED).all()
+    assert (inferred["evidence_age_us"] >= INTERVAL_US).all()
+
+
+@pytest.mark.parametrize("is_tie", [False, True])
+def test_a_measured_flow_renews_the_evidence_of_a_closed_position(is_tie):
+    system = create_system(1000, 16)
+    branches = find_meshed_branches(system, is_tie, 5)
+    breakers = estimate_without_statuses(system, [])[np.isin(system.breakers.branch_index, branches)]
+    assert (breakers["label"] == Label.INFERRED).all()
+    assert (breakers["evidence_age_us"] < INTERVAL_US).all()
