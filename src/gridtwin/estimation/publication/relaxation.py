@@ -99,6 +99,8 @@ def _mark_weak_branches(tables: Tables, structure: Structure, are_variances_new:
         if row.weight > 0 or rows[first_row + (offset ^ 2)].weight > 0:
             continue
         end = ends[index]
+        if tables.branches[index // 2].impedance == 0:
+            continue  # A coupler has no loss, and its equations hold for any flow, also one around a loop.
         if end.mode in (MODE_SERIES, MODE_SHORT) and end.is_own and tables.buses[end.bus].is_solved:
             drop_sigma = abs(tables.branches[index // 2].impedance) * math.sqrt(row.variance)
             is_coarse = row.variance + row.excess > (COARSE_FLOW_SIGMAS * tables.typical_sigma) ** 2
@@ -142,6 +144,8 @@ def relax_unmeasured_branches(tables: Tables, is_selected: BoolArray) -> bool:
     for index in range(len(ends)):
         gateway, near = tables.buses[ends[index].bus].gateway, 2 * (tables.flow_start + index)
         if gateway < 0 or not is_selected[gateway] or surplus[gateway] >= 0:
+            continue
+        if tables.branches[index // 2].impedance == 0:
             continue
         far = 2 * (tables.flow_start + (index ^ 1))
         if not (

@@ -45,7 +45,7 @@ def read_model(path: Path, frequency_hz: float | None = None) -> Model:
             text = decode_text(content)
             is_json = path.suffix.lower() == ".json" or text.lstrip().startswith("{")
             model = _parse_json(text, frequency_hz) if is_json else Model(parse_matpower(text))
-        model = replace(model, grid=_open_self_loops(model.grid))
+        model = _repair_unused_branches(replace(model, grid=_open_self_loops(model.grid)))
         validate_grid(model.grid)
         if model.sensors is not None:
             validate_sensors(model.grid, model.sensors)
@@ -87,6 +87,26 @@ def _open_self_loops(grid: Grid) -> Grid:
     to_bus_index[loops] = new_bus
     branches = concatenate_tables([replace(branches, to_bus_index=to_bus_index), couplers])
     return replace(grid, buses=concatenate_tables([buses, ends]), branches=branches)
+
+
+def _repair_unused_branches(model: Model) -> Model:
+    """Give valid parameters to the invalid branches that are open at both ends. They must have no sensor."""
+    branches = model.grid.branches
+    is_finite = np.isfinite([getattr(branches, name) for name in TAP_PARAMETERS]).all(axis=0)
+    has_impedance = (branches.resistance_pu != 0) | (branches.reactance_pu != 0) | (branches.kind == BranchKind.COUPLER)
+    is_invalid = ~(is_finite & has_impedance & (branches.ratio > 0))
+    is_invalid &= ~branches.is_from_closed & ~branches.is_to_closed
+    is_invalid[model.grid.taps.branch_index] = False
+    if not is_invalid.any():
+        return model
+    values = dict.fromkeys(TAP_PARAMETERS, 0.0) | {"reactance_pu": 1.0, "ratio": 1.0, "rating_mva": np.nan}
+    columns = {name: np.where(is_invalid, value, getattr(branches, name)) for name, value in values.items()}
+    descriptions = {key: f"branch {key} has no valid impedance" for key in branches.id[is_invalid].tolist()}
+    return replace(
+        model,
+        grid=replace(model.grid, branches=replace(branches, **columns)),
+        incomplete_branches=descriptions | (model.incomplete_branches or {}),
+    )
 
 
 def _normalize_base(grid: Grid) -> Grid:

@@ -20,17 +20,26 @@ _COMMENT_ROW = re.compile(r"^[ \t]*+#[^\n]*+", re.MULTILINE)
 
 def find_header(text: str, required: Sequence[str]) -> tuple[int, int, str, list[str]]:
     """Return the offsets, the delimiter and the normalized names of the first line that names `required[0]`."""
+    incomplete_names: list[str] = []
     for line in re.finditer(r"[^\n]+\n?", text[:_HEADER_SEARCH_LENGTH]):
         delimiter = max(",;\t|", key=line[0].count)
         cells = next(csv.reader([line[0].replace("\0", "")], delimiter=delimiter, skipinitialspace=True), [])
         names = [re.sub(r"[\s-]+", "_", cell.strip().lower()) for cell in cells]
         if required[0] in names:
-            if missing := [name for name in required if name not in names]:
-                raise InvalidInputError(f"the header lacks {', '.join(missing)}; expected {','.join(required)}")
+            _require_columns(names, required)
             if len(names) > MAX_COLUMN_COUNT:
                 raise InvalidInputError(f"the header has {len(names)} columns; expected at most {MAX_COLUMN_COUNT}")
             return line.start(), line.end(), delimiter, names
+        if not incomplete_names and set(names) & set(required):
+            incomplete_names = names
+    if incomplete_names:
+        _require_columns(incomplete_names, required)
     raise InvalidInputError(f"there is no header row; expected {','.join(required)}")
+
+
+def _require_columns(names: Sequence[str], required: Sequence[str]) -> None:
+    if missing := [name for name in required if name not in names]:
+        raise InvalidInputError(f"the header lacks {', '.join(missing)}; expected {','.join(required)}")
 
 
 def remove_comments(body: str, delimiter: str, column_count: int) -> tuple[str, int]:

@@ -55,7 +55,7 @@ def parse_pandapower(document: dict[str, Any], frequency_hz: float | None = None
     builder = GridBuilder(
         np.concatenate([buses.id, network.get_branch_ids("trafo3w")]),
         [*buses.get_names(), *(f"{name} star point" for name in three_winding.get_names())],
-        buses.get_positive_numbers("vn_kv")[bus_row],
+        _get_base_voltages(buses)[bus_row],
     )
     builder.buses.min_voltage_pu[:] = buses.get_numbers("min_vm_pu", 0.9)[bus_row]
     builder.buses.max_voltage_pu[:] = buses.get_numbers("max_vm_pu", 1.1)[bus_row]
@@ -76,6 +76,13 @@ def parse_pandapower(document: dict[str, Any], frequency_hz: float | None = None
         switch_ids=tuple(network.get_branch_ids("switch").tolist()),
         incomplete_branches=describe_incomplete_branches(network),
     )
+
+
+def _get_base_voltages(buses: Records) -> FloatArray:
+    """A bus that is out of service needs none, and gets 0."""
+    base_kv = buses.get_finite_numbers("vn_kv")
+    buses.require((base_kv > 0) | ~buses.get_flags("in_service", True), "vn_kv", "a positive number")
+    return np.where(base_kv > 0, base_kv, 0.0)
 
 
 def _get_frequency(network: Network, given_hz: float | None) -> float:

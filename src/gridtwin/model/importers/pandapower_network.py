@@ -73,7 +73,7 @@ class Network(dict[str, Records]):
             given = {key: unwrap_value(value) for key, value in given.items() if not _SOLVER_OPTION.fullmatch(key)}
             if given.get("calculate_voltage_angles") == "auto":
                 bus = np.intersect1d(self.locate_buses("line", "from_bus")[0], self.locate_buses("line", "to_bus")[0])
-                given["calculate_voltage_angles"] = bool((self["bus"].get_numbers("vn_kv")[bus] > 70).any())
+                given["calculate_voltage_angles"] = bool((self["bus"].get_numbers("vn_kv", 0)[bus] > 70).any())
         try:
             options = msgspec.convert(given, Options, strict=False)
         except msgspec.ValidationError as error:
