@@ -4,13 +4,16 @@ import asyncio
 import math
 import ssl
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Any, Self
 
+import numpy as np
 import structlog
 from msgspec.structs import replace
+from numpy.typing import ArrayLike
 
+from gridtwin.arrays import IndexArray
 from gridtwin.client.gateway_addresses import AddressBook
 from gridtwin.client.gateway_clock import (
     ClockChange,
@@ -20,6 +23,7 @@ from gridtwin.client.gateway_clock import (
     detect_pausable_machine,
 )
 from gridtwin.client.gateway_clock_verdicts import ClockStamp
+from gridtwin.client.gateway_columns import create_columns
 from gridtwin.client.gateway_delivery import BacklogSource, Callbacks, Delivery
 from gridtwin.client.gateway_link import SslContextSource
 from gridtwin.client.gateway_readings import Flush, ReadingBuffer
@@ -89,6 +93,8 @@ class GatewayClient:
         on_refused: Informs only; the client retries by itself.
         on_rejected: Receives the readings that can never be stored. By default they are logged.
         on_gap: Called after a pause of the process or a step of its clock. Report every on-change sensor again.
+        on_flush: Called before each flush. An application that queues readings reports them here, so that the flush
+            does not claim a time whose changes are still in that queue.
     """
 
     def __init__(
@@ -109,6 +115,7 @@ class GatewayClient:
         on_rejected: Callable[[Batch, wire.Rejection], None] | None = None,
         on_connected: Callable[[], None] | None = None,
         on_gap: Callable[[], None] | None = None,
+        on_flush: Callable[[], None] | None = None,
     ) -> None:
         if not addresses:
             raise InvalidInputError("addresses is empty; expected at least one log node")
@@ -123,6 +130,7 @@ class GatewayClient:
         self._clock = GatewayClock(clock, max_idle_s, may_be_paused)
         self._on_connected = on_connected
         self._on_gap = on_gap
+        self._on_flush = on_flush
         self._spool = None if spool_directory is None else Spool(Path(spool_directory), gateway_id)
         sensors = self._spool.sensors if self._spool else None
         self._restore_id = ""
@@ -201,6 +209,16 @@ class GatewayClient:
         """The sensors that `report` accepts. A model change adds to them, and removes none."""
         return [sensor_id for sensor_id in self._get_buffer().sensors.ids if sensor_id]
 
+    @property
+    def breaker_ids(self) -> list[str]:
+        """Those of `sensor_ids` whose values are breaker positions."""
+        sensors = self._get_buffer().sensors
+        return [sensors.ids[index] for index in sensors.breakers if sensors.ids[index]]
+
+    def get_sensor_indices(self, sensor_ids: Iterable[str]) -> IndexArray:
+        """Return the indices that stand for `sensor_ids` in `report_arrays`, for as long as this client exists."""
+        return np.fromiter(map(self._get_buffer().get_wire_index, sensor_ids), np.int32)
+
     def start(self) -> None:
         """Connect in the background, now and after every failure."""
         self._check_open()
@@ -227,17 +245,46 @@ class GatewayClient:
         A breaker's `value` is "open", "closed", "intermediate" or "bad". The client repeats the last position of an
         on-change breaker as current, so report `Quality.COMMUNICATION_LOST` when the device stops answering.
         """
-        buffer, self._claims_time = self._get_buffer(), True
+        buffer = self._get_buffer()
+        now_us = self._admit_readings(buffer, lambda: [sensor_id])
+        buffer.add_reading(sensor_id, value, event_time_us, quality, now_us)
+
+    def report_arrays(
+        self,
+        sensor_indices: ArrayLike,
+        values: ArrayLike,
+        event_times_us: ArrayLike | None = None,
+        qualities: ArrayLike = Quality.GOOD,
+    ) -> None:
+        """Like `report` for each row. The arrays are copied, and a single value stands for all rows.
+
+        `sensor_indices` are from `get_sensor_indices`. A breaker's value is the number of its `Position`: 1 is open
+        and 2 is closed. An invalid row raises its error after all other rows are reported.
+        """
+        buffer = self._get_buffer()
+        try:
+            columns = create_columns(sensor_indices, event_times_us, values, qualities, len(buffer.sensors.ids))
+        except InvalidInputError:
+            self.report_gap(self._advance_time())  # Any of the rows may have been a change.
+            raise
+        now_us = self._admit_readings(buffer, lambda: buffer.list_sensor_ids(columns.wire_indices))
+        if event_times_us is None:
+            columns.event_times_us.fill(now_us)
+        buffer.add_columns(columns, event_times_us is not None, now_us)
+
+    def _admit_readings(self, buffer: ReadingBuffer, list_sensor_ids: Callable[[], list[str]]) -> int:
+        """Return the present time, or raise UnavailableError if the readings of these sensors do not fit."""
+        self._claims_time = True
         if len(buffer) >= MAX_UNFLUSHED_READING_COUNT:
             self.flush()
         now_us = self._advance_time()
         try:
             self._check_capacity()
         except UnavailableError:
-            buffer.forget_positions(sensor_id)  # The caller may drop this reading.
+            buffer.forget_positions(list_sensor_ids())  # The caller may drop these readings.
             self._open_gap(max(self._reported_until_us + 1, now_us))
             raise
-        buffer.add_reading(sensor_id, value, event_time_us, quality, now_us)
+        return now_us
 
     def report_gap(self, time_us: int) -> None:
         """Declare that on-change reports up to `time_us` may be missing. Report every position again afterwards."""
@@ -249,6 +296,12 @@ class GatewayClient:
 
     def flush(self) -> None:
         """Send the reported readings now, or a heartbeat if there are none."""
+        if (on_flush := self._on_flush) is not None and self._buffer is not None:
+            self._on_flush = None  # Its reports may flush.
+            try:
+                on_flush()
+            finally:
+                self._on_flush = on_flush
         now_us = self._advance_time()
         if time.monotonic() >= self._next_save_s:
             self._save_sensors()

@@ -1,23 +1,19 @@
 """Collects a gateway's readings by sensor ID, and repeats the positions of its on-change breakers."""
 
+import array
 import math
 import numbers
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray
+from gridtwin.arrays import BoolArray, IndexArray
+from gridtwin.client.gateway_columns import MAX_TIME_US, MAX_VALUE, Columns, encode_columns, join_columns
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position, Quality
-from gridtwin.protocol.batch import (
-    INTEGRITY_INTERVAL_US,
-    MAX_CLOCK_LEAD_US,
-    MAX_EVENT_TIME_US,
-    MAX_OFFSET_US,
-    Batch,
-    create_batches,
-)
+from gridtwin.protocol.batch import INTEGRITY_INTERVAL_US, MAX_CLOCK_LEAD_US, Batch
 from gridtwin.protocol.gateway import SensorTable, hash_definitions
 
 REPETITION_DELAY_US = 1_000_000
@@ -27,8 +23,8 @@ RECOVERY_DURATION_US = 3_000_000
 MAX_RETRACTION_COUNT = 32
 """The repetitions of one position that a late report can retract."""
 
-_MAX_VALUE = float(np.finfo(np.float32).max)
 _POSITIONS = {position.name.lower(): float(position) for position in Position}
+_POSITION_NAMES = {number: name for name, number in _POSITIONS.items()}
 _INTEGRITY_PERIOD_US = INTEGRITY_INTERVAL_US - REPETITION_DELAY_US
 _FUTURE = int(Quality.FUTURE)
 _UNSYNCHRONIZED = int(Quality.CLOCK_UNSYNCHRONIZED)
@@ -73,6 +69,9 @@ class Flush(NamedTuple):
 class ReadingBuffer:
     def __init__(self, sensors: SensorTable, now_us: int) -> None:
         self._readings: list[Reading] = []
+        self._columns: list[Columns] = []
+        """The readings of `add_columns` that needed no rule of `add_reading`."""
+        self._column_row_count = 0
         self._mistimed_readings: list[Reading] = []
         """Their event times do not say when they happened."""
         self._invalidations: list[Reading] = []
@@ -86,8 +85,10 @@ class ReadingBuffer:
         self._is_integrity_due = False
         self._due_indices: set[int] = set()
         """Of the positions that await a repetition."""
-        self._newest_times_us: dict[int, int] = {}
+        self._newest_times_us = array.array("q")
         """By wire index. Only a later reading replaces that one in the cluster."""
+        self._sensor_ids: list[str] = []
+        """By wire index, also where a redefinition has since given the ID to another."""
         self._integrity_time_us = self._gap_end_us = now_us
         self.set_sensors(sensors, now_us)
 
@@ -99,21 +100,69 @@ class ReadingBuffer:
         self._wire_indices = {sensor_id: index for index, sensor_id in enumerate(sensors.ids) if sensor_id}
         self._breakers = frozenset(sensors.breakers)
         self._on_change_breakers = frozenset(sensors.on_change_breakers)
+        added_count = len(sensors.ids) - len(self._sensor_ids)
+        earlier_ids = self._sensor_ids + [""] * added_count
+        self._sensor_ids = [name or earlier for name, earlier in zip(sensors.ids, earlier_ids, strict=False)]
+        self._newest_times_us = self._newest_times_us + array.array("q", [0] * added_count)
+        self._newest_time_view = np.frombuffer(self._newest_times_us, np.int64)
+        self._has_rules = np.array([not sensor_id for sensor_id in sensors.ids], np.bool_)
+        self._has_rules[sensors.on_change_breakers] = True
+        self._is_breaker = np.zeros(len(sensors.ids), np.bool_)
+        self._is_breaker[sensors.breakers] = True
         for index in [index for index in self._positions if not sensors.ids[index]]:
             # Its ID now names another wire index. If the change is undone, the last position must not count again.
             self._void_sensor(index, self._positions[index].reading.value, Quality.COMMUNICATION_LOST, now_us)
         self._positions = {index: item for index, item in self._positions.items() if index in self._on_change_breakers}
 
     def __len__(self) -> int:
-        return len(self._readings) + len(self._mistimed_readings)
+        return len(self._readings) + len(self._mistimed_readings) + self._column_row_count
+
+    def get_wire_index(self, sensor_id: str) -> int:
+        if (wire_index := self._wire_indices.get(sensor_id)) is None:
+            raise InvalidInputError(f"sensor_id={sensor_id!r} is not one of this gateway's sensors")
+        return wire_index
+
+    def list_sensor_ids(self, wire_indices: IndexArray) -> list[str]:
+        return [self._sensor_ids[index] for index in wire_indices.tolist()]
+
+    def add_columns(self, columns: Columns, has_times: bool, now_us: int) -> None:
+        """Like `add_reading` for each row. The first invalid row raises its error after all others are added."""
+        indices, times_us, values, qualities = columns
+        has_rules = self._has_rules[indices]
+        if not has_times:
+            is_repeated = np.bincount(indices)[indices] > 1
+            has_rules |= is_repeated | (self._newest_time_view[indices] >= now_us)
+        has_rules |= ~((times_us > 0) & (times_us <= now_us + MAX_CLOCK_LEAD_US) & (np.abs(values) <= MAX_VALUE))
+        has_rules |= qualities.view(np.uint64) >= _UNSYNCHRONIZED
+        if len(rows := (self._is_breaker[indices] > has_rules).nonzero()[0]):
+            has_rules[rows] = values[rows] != values[rows].clip(0, Position.BAD).round()
+        rows = has_rules.nonzero()[0]
+        plain = columns.select_rows(~has_rules) if len(rows) else columns
+        if len(plain.wire_indices):
+            np.maximum.at(self._newest_time_view, plain.wire_indices, plain.event_times_us)
+            self._columns.append(plain)
+            self._column_row_count += len(plain.wire_indices)
+        if len(rows):
+            self._add_rows(columns.select_rows(rows), has_times, now_us)
+
+    def _add_rows(self, columns: Columns, has_times: bool, now_us: int) -> None:
+        first_error = None
+        for index, time_us, value, quality in zip(*(column.tolist() for column in columns), strict=True):
+            sensor_id = self._sensor_ids[index]
+            if self._wire_indices.get(sensor_id) in self._breakers:
+                value = _POSITION_NAMES.get(value, value)
+            try:
+                self.add_reading(sensor_id, value, time_us if has_times else None, quality, now_us)
+            except InvalidInputError as error:
+                first_error = first_error or error
+        if first_error is not None:
+            raise first_error
 
     def add_reading(
         self, sensor_id: str, value: float | str, event_time_us: int | None, quality: int, now_us: int
     ) -> None:
         """A report that is invalid, or has no usable time, also ends the use of the sensor's earlier reports."""
-        wire_index = self._wire_indices.get(sensor_id)
-        if wire_index is None:
-            raise InvalidInputError(f"sensor_id={sensor_id!r} is not one of this gateway's sensors")
+        wire_index = self.get_wire_index(sensor_id)
         try:
             _validate_stamp(event_time_us, quality)
             number = self._convert_value(wire_index, value)
@@ -124,7 +173,7 @@ class ReadingBuffer:
         reading = Reading(wire_index, time_us, number, quality := int(quality))
         is_mistimed = time_us > now_us + MAX_CLOCK_LEAD_US or bool(quality & _FUTURE)
         if quality & _UNSYNCHRONIZED:
-            is_mistimed |= time_us < max(now_us - MAX_CLOCK_LEAD_US, self._newest_times_us.get(wire_index, 0))
+            is_mistimed |= time_us < max(now_us - MAX_CLOCK_LEAD_US, self._newest_times_us[wire_index])
         if is_mistimed:
             self._mistimed_readings.append(reading)
             self._positions.pop(wire_index, None)
@@ -140,11 +189,11 @@ class ReadingBuffer:
             self._retract_repetitions(reading, position, is_successor and position is not None, now_us)
         self._append_reading(reading)
 
-    def forget_positions(self, sensor_id: str | None = None) -> None:
-        """Stop repeating the position of `sensor_id`, or by default all."""
-        if sensor_id is None:
+    def forget_positions(self, sensor_ids: Iterable[str] | None = None) -> None:
+        """Stop repeating the positions of `sensor_ids`, or by default all."""
+        if sensor_ids is None:
             self._positions.clear()
-        else:
+        for sensor_id in sensor_ids or ():
             self._positions.pop(self._wire_indices.get(sensor_id, -1), None)
 
     def request_repetitions(self) -> None:
@@ -159,8 +208,7 @@ class ReadingBuffer:
         for position in self._positions.values():
             position.step_us += step_us
         # A repetition waits until the clock has passed the sensor's newest reading, unless that takes too long.
-        max_time_us = now_us + _INTEGRITY_PERIOD_US
-        self._newest_times_us = {index: item for index, item in self._newest_times_us.items() if item <= max_time_us}
+        self._newest_time_view[self._newest_time_view > now_us + _INTEGRITY_PERIOD_US] = 0
 
     def suspend_repetitions(self, now_us: int) -> None:
         for position in self._positions.values():
@@ -176,7 +224,7 @@ class ReadingBuffer:
         time_us = now_us - REPETITION_DELAY_US
         for index in sorted(self._due_indices) if time_us >= self._gap_end_us else ():
             if (position := self._positions.get(index)) is not None:
-                if time_us <= max(position.min_repetition_us, self._newest_times_us.get(index, 0)):
+                if time_us <= max(position.min_repetition_us, self._newest_times_us[index]):
                     continue
                 self._repeat_position(position, time_us)
             self._due_indices.remove(index)
@@ -192,29 +240,31 @@ class ReadingBuffer:
         """Empty the buffer for a flush that claims (reported_until_us, now_us]. No batch is both recent and old."""
         if not len(self):
             return Flush([], [], [])
-        readings = [*self._invalidations, *self._readings, *self._mistimed_readings]
-        columns = [np.array(column) for column in zip(*readings, strict=True)]
-        times_us, recent_us, max_us = columns[1], now_us - MAX_READING_AGE_US, now_us + MAX_CLOCK_LEAD_US
-        is_invalidation = np.arange(len(readings)) < len(self._invalidations)
-        is_claimed = times_us >= max(min(recent_us, reported_until_us), epoch_start_us - MAX_CLOCK_LEAD_US)
-        is_claimed[len(readings) - len(self._mistimed_readings) :] = False
+        columns = join_columns(self._columns, [*self._readings, *self._mistimed_readings])
+        invalidations, mistimed_count = self._invalidations, len(self._mistimed_readings)
         self._readings, self._mistimed_readings, self._invalidations = [], [], []
+        self._columns, self._column_row_count = [], 0
+        times_us, recent_us, max_us = columns[1], now_us - MAX_READING_AGE_US, now_us + MAX_CLOCK_LEAD_US
+        is_claimed = times_us >= max(min(recent_us, reported_until_us), epoch_start_us - MAX_CLOCK_LEAD_US)
+        if not mistimed_count and np.count_nonzero(is_claimed) == len(times_us):
+            return Flush([], encode_columns(columns), [])
+        is_claimed[len(times_us) - mistimed_count :] = False
 
         def select_batches(is_selected: BoolArray) -> list[Batch]:
-            return create_batches(*(column[is_selected] for column in columns)) if is_selected.any() else []
+            return encode_columns(columns.select_rows(is_selected))
 
-        groups = np.where(is_claimed | is_invalidation, -1, np.digitize(times_us, [recent_us, max_us + 1]))
+        groups = np.where(is_claimed, -1, np.digitize(times_us, [recent_us, max_us + 1]))
         unclaimed = [batch for group in range(3) for batch in select_batches(groups == group)]
-        return Flush(select_batches(is_invalidation), select_batches(is_claimed & ~is_invalidation), unclaimed)
+        return Flush(encode_columns(join_columns([], invalidations)), select_batches(is_claimed), unclaimed)
 
     def _create_stamp(self, wire_index: int, now_us: int) -> int:
         """Return the present time, or the next after the sensor's newest reading if that is slightly ahead."""
-        time_us = self._newest_times_us.get(wire_index, 0) + 1
+        time_us = self._newest_times_us[wire_index] + 1
         return time_us if now_us < time_us <= now_us + MAX_CLOCK_LEAD_US else now_us
 
     def _append_reading(self, reading: Reading, target: list[Reading] | None = None) -> None:
         (self._readings if target is None else target).append(reading)
-        if reading.event_time_us > self._newest_times_us.get(reading.wire_index, 0):
+        if reading.event_time_us > self._newest_times_us[reading.wire_index]:
             self._newest_times_us[reading.wire_index] = reading.event_time_us
 
     def _void_sensor(self, wire_index: int, value: float, quality: int, now_us: int) -> None:
@@ -246,7 +296,7 @@ class ReadingBuffer:
                 if reading[2:] != known.reading[2:]:
                     self._void_sensor(index, reading.value, _UNSYNCHRONIZED, now_us)
                 return None
-        if not is_recent or time_us <= max(self._gap_end_us, self._newest_times_us.get(index, 0)):
+        if not is_recent or time_us <= max(self._gap_end_us, self._newest_times_us[index]):
             self._due_indices.add(index)
         position = self._positions[index] = _Position(reading)
         return position
@@ -274,14 +324,14 @@ class ReadingBuffer:
             if not isinstance(name, str) or name not in _POSITIONS:
                 raise InvalidInputError(f"value={value!r} of {sensor_id=} is invalid; expected one of {[*_POSITIONS]}")
             return _POSITIONS[name]
-        if not isinstance(value, numbers.Real) or abs(value) > _MAX_VALUE or math.isnan(value):
+        if not isinstance(value, numbers.Real) or abs(value) > MAX_VALUE or math.isnan(value):
             raise InvalidInputError(f"value={value!r} of {sensor_id=} is invalid; expected a finite float32 number")
         return float(value)
 
 
 def _validate_stamp(event_time_us: int | None, quality: int) -> None:
     if event_time_us is not None and not (
-        isinstance(event_time_us, numbers.Integral) and 0 < event_time_us < MAX_EVENT_TIME_US - MAX_OFFSET_US
+        isinstance(event_time_us, numbers.Integral) and 0 < event_time_us <= MAX_TIME_US
     ):
         raise InvalidInputError(
             f"event_time_us={event_time_us!r} is invalid; expected an integer count of microseconds since 1970"
