@@ -2,7 +2,6 @@
 
 import contextlib
 import gzip
-import os
 import signal
 import sys
 from functools import cached_property, lru_cache
@@ -33,10 +32,10 @@ from gridtwin.model.system import System
 from gridtwin.protocol.alarms import Condition
 from gridtwin.protocol.operator import ErrorDetail
 from gridtwin.runtime.pipes import open_reply_stream, read_message
+from gridtwin.runtime.priority import Priority, set_priority
 from gridtwin.runtime.process import release_freed_memory
 from gridtwin.versions.codec import decode_keyframe, decode_state
 
-NICENESS = 10
 MAX_MODEL_COUNT = 1
 
 
@@ -120,7 +119,7 @@ def serve_jobs(runner: JobRunner, requests: IO[bytes], replies: IO[bytes]) -> No
 def main() -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)
-    os.nice(NICENESS)
+    set_priority(Priority.INTERACTIVE)
     replies = open_reply_stream()
     with contextlib.suppress(EOFError):
         serve_jobs(JobRunner(), sys.stdin.buffer, replies)

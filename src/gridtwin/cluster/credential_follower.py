@@ -15,7 +15,7 @@ import structlog
 from gridtwin.cluster import registry_exchange as exchange
 from gridtwin.errors import UnavailableError
 from gridtwin.files import read_checked_json, write_checked_json, write_file_atomically
-from gridtwin.log.head.checked_store import get_unchecked_store
+from gridtwin.log.head.checked_store import get_polled_store, get_unchecked_store
 from gridtwin.metadata.polling import get_poll_factor
 from gridtwin.runtime.cluster_key import delete_cluster_keys
 from gridtwin.runtime.config import NodeConfig
@@ -76,7 +76,7 @@ class CredentialFollower:
         if verifier.signed is None:  # `upgrade` and `confirm` write the file, perhaps without reaching this node.
             context.security.load_own_registry()
         try:
-            if is_full or await exchange.has_other_order(verifier, self._store):
+            if is_full or await exchange.has_other_order(verifier, get_polled_store(context.metadata)):
                 await (exchange.synchronize_store if self._is_public else exchange.read_store)(verifier, self._store)
             if self._needs_records():
                 await verifier.records.refresh_if_changed(self._store)

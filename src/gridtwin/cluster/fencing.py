@@ -13,6 +13,7 @@ import structlog
 from gridtwin.cluster.probes import fetch_monitoring_header
 from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.files import write_file_atomically
+from gridtwin.log.head.checked_store import get_polled_store
 from gridtwin.log.head.manifest import HEAD_KEY
 from gridtwin.metadata.polling import get_poll_factor
 from gridtwin.runtime.context import NodeContext
@@ -44,7 +45,7 @@ async def watch_store(context: NodeContext) -> NoReturn:
             continue  # The role has not started.
         with contextlib.suppress(GridtwinError, TimeoutError):
             # Another incarnation's store has no head under this node's prefix, or refuses the node.
-            if await asyncio.wait_for(context.metadata.get(HEAD_KEY), PROBE_TIMEOUT_S) is not None:
+            if await asyncio.wait_for(get_polled_store(context.metadata).get(HEAD_KEY), PROBE_TIMEOUT_S) is not None:
                 continue
         if await _is_own_store(context) is False:
             raise UnavailableError(_set_fence(context))

@@ -3,28 +3,18 @@
 It answers each CompactionJob on its standard input, one line of JSON, with a CompactionResult on its standard output.
 """
 
-import contextlib
 import functools
-import os
 import sys
 from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
-import psutil
 
 from gridtwin.compaction.codec import CompactionJob, CompactionResult
 from gridtwin.errors import InvalidInputError
 from gridtwin.log.segment import CorruptSegmentError, drop_cached_pages, get_record_bytes, read_record
 from gridtwin.model.storage import ModelLocation
-
-
-def _lower_priority() -> None:
-    os.nice(19)
-    with contextlib.suppress(AttributeError, OSError):
-        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
-    with contextlib.suppress(AttributeError, psutil.Error, OSError):
-        psutil.Process().ionice(psutil.IOPRIO_CLASS_IDLE)
+from gridtwin.runtime.priority import Priority, set_priority
 
 
 def _read_payloads(job: CompactionJob) -> Iterator[bytes]:
@@ -60,5 +50,5 @@ def serve_jobs() -> None:
 
 if __name__ == "__main__":
     if "--idle-priority" in sys.argv[1:]:
-        _lower_priority()
+        set_priority(Priority.BACKGROUND)
     serve_jobs()

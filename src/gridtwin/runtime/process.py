@@ -13,9 +13,6 @@ from pathlib import Path
 THREAD_COUNT_VARIABLES = ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS", "NUMBA_NUM_THREADS")
 AVX512_FLAGS = frozenset({"avx512f", "avx512cd", "avx512bw", "avx512dq", "avx512vl"})
 """What OpenBLAS's SkylakeX kernels need."""
-BACKGROUND_NICENESS = 15
-HISTORY_NICENESS = 6
-"""A fifth of a busy core. BACKGROUND_NICENESS would leave 3%, in which no history query is answered."""
 MAX_OPEN_FILE_COUNT = 1 << 20
 M_TRIM_THRESHOLD = -1
 M_TOP_PAD = -2
@@ -105,15 +102,6 @@ def suspend_garbage_collection() -> Iterator[None]:
     finally:
         gc.freeze()
         gc.enable()
-
-
-def lower_priority(niceness: int = BACKGROUND_NICENESS) -> None:
-    """Let the live path take the CPU and the disk before this process does."""
-    import psutil
-
-    os.nice(niceness)
-    with contextlib.suppress(AttributeError, psutil.Error, OSError):
-        psutil.Process().ionice(psutil.IOPRIO_CLASS_BE, 7)
 
 
 def get_core_count() -> int:

@@ -39,6 +39,7 @@ SENDER_ROLES: dict[str, tuple[Role, ...]] = {
     "GetEtcdMemberState": ("etcd",),
     "GetMetadata": _EVERY_NODE,
     "ListMetadata": _EVERY_NODE,
+    "PollMetadata": _EVERY_NODE,
     "SwapMetadata": _DATA_NODES,
     # Served by log nodes: replication.
     "ArchiveSegment": ("log",),
