@@ -1,0 +1,165 @@
+"""Measures the estimator's CPU time on recorded frames, and prints digests that show whether its results have changed.
+
+    python -m benchmarks.replay.attempts record storm.frames scenarios/storm.toml --seed 7302 --end-s 4 --interval-ms 100
+    python -m benchmarks.replay.attempts run storm.frames --worker-count 8
+
+All workers share one core, and each has a virtual clock that only its own CPU time and the arrival of messages advance.
+So the critical path is that of workers on their own cores, with messages that take no time.
+"""
+
+from gridtwin.runtime.process import configure_environment
+
+configure_environment()
+
+import argparse  # noqa: E402
+import asyncio  # noqa: E402
+import cProfile  # noqa: E402
+import pickle  # noqa: E402
+import pstats  # noqa: E402
+import sys  # noqa: E402
+import time  # noqa: E402
+from dataclasses import fields  # noqa: E402
+from pathlib import Path  # noqa: E402
+
+import numpy as np  # noqa: E402
+from numpy.lib.recfunctions import repack_fields  # noqa: E402
+from xxhash import xxh3_64  # noqa: E402
+
+from benchmarks.replay import scenario  # noqa: E402
+from benchmarks.replay.workers import IDLE_STEPS_PER_MS  # noqa: E402
+from gridtwin.estimation.boundary.placement import assign_areas  # noqa: E402
+from gridtwin.estimation.estimator import Estimator  # noqa: E402
+from gridtwin.model.state import concatenate_states  # noqa: E402
+
+
+def record_frames(path, arguments):
+    replay, attempts = scenario.Replay(scenario.parse_options(arguments)), []
+    workers = replay.pipeline.workers
+    run_attempt = workers.run_attempt
+
+    async def run_recorded(as_of_us, frames):
+        attempts.append((as_of_us, pickle.loads(pickle.dumps(frames))))
+        return await run_attempt(as_of_us, frames)
+
+    workers.run_attempt = run_recorded
+    asyncio.run(replay.run())
+    path.write_bytes(pickle.dumps((replay.simulation.system, replay.simulation.measurement_start_us, attempts)))
+
+
+class _Wait:
+    def __await__(self):
+        yield self
+
+
+class TimedExchange:
+    """Implements `Exchange`, and keeps its worker's CPU time and virtual clock."""
+
+    def __init__(self, index, mailboxes):
+        self._index, self._mailboxes = index, mailboxes
+        self.cpu_s = self.wait_s = self._resumed_s = 0.0
+
+    def _read_clock(self):
+        return self.cpu_s + self.wait_s + time.thread_time() - self._resumed_s
+
+    def run_step(self, function, *arguments):
+        self._resumed_s = time.thread_time()
+        try:
+            return function(*arguments)
+        finally:
+            self.cpu_s += time.thread_time() - self._resumed_s
+
+    def send(self, worker_index, tag, payload):
+        self._mailboxes[self._index, worker_index, tag] = self._read_clock(), payload
+
+    async def receive(self, worker_index, tag):
+        while (worker_index, self._index, tag) not in self._mailboxes:
+            await _Wait()
+        sent_s, payload = self._mailboxes.pop((worker_index, self._index, tag))
+        self.wait_s += max(sent_s - self._read_clock(), 0.0)
+        return payload
+
+    def poll(self, worker_index, tag):
+        return self._mailboxes.pop((worker_index, self._index, tag), (0, None))[1]
+
+
+def run_attempt(estimators, area_worker, as_of_us, frames):
+    """Return the states, the checkpoints, and each worker's exchange."""
+    mailboxes, states, checkpoints = {}, {}, {}
+    exchanges = [TimedExchange(index, mailboxes) for index in range(len(estimators))]
+
+    async def run_worker(index):
+        own = await estimators[index].estimate(as_of_us, frames, area_worker, index, exchanges[index])
+        states.update(own)
+        checkpoints.update(estimators[index].create_checkpoints(own))
+
+    pending = {index: run_worker(index) for index in range(len(estimators))}
+    while pending:
+        for index, coroutine in list(pending.items()):
+            try:
+                while exchanges[index].run_step(coroutine.send, None) is None:
+                    pass
+            except StopIteration:
+                del pending[index]
+    return states, checkpoints, exchanges
+
+
+def digest_attempt(states, checkpoints):
+    digest, state = xxh3_64(), concatenate_states([states[area] for area in sorted(states)])
+    for table in fields(state):
+        digest.update(repack_fields(getattr(state, table.name)).tobytes())
+    return digest.hexdigest(), xxh3_64(b"".join(checkpoints[area] for area in sorted(checkpoints))).hexdigest()
+
+
+def replay_frames(options):
+    system, start_us, attempts = pickle.loads(options.path.read_bytes())
+    estimators = [Estimator(system) for _ in range(options.worker_count)]
+    area_worker, profile = assign_areas(system.partition, options.worker_count), cProfile.Profile()
+    rows, digests, previous_us = [], [], attempts[0][0]
+    for as_of_us, frames in attempts[: options.attempt_count]:
+        start_s = time.thread_time()
+        for _ in range(round(IDLE_STEPS_PER_MS * (as_of_us - previous_us) / 1e3)):
+            if not sum(estimator.advance_deferred_search() for estimator in estimators):
+                break
+        search_s, previous_us = time.thread_time() - start_s, as_of_us
+        if options.profile and as_of_us >= start_us:
+            profile.enable()
+        states, checkpoints, exchanges = run_attempt(estimators, area_worker, as_of_us, frames)
+        profile.disable()
+        digests.append(" ".join(digest_attempt(states, checkpoints)))
+        if as_of_us >= start_us:
+            cpu_s = [exchange.cpu_s for exchange in exchanges]
+            path_s = max(exchange.cpu_s + exchange.wait_s for exchange in exchanges)
+            rows.append((np.mean(cpu_s), max(cpu_s), path_s, search_s / len(cpu_s), estimators[0].round_count / 1e3))
+    names = "mean_worker_ms", "slowest_worker_ms", "critical_path_ms", "search_ms", "rounds"
+    for name, values in zip(names, 1e3 * np.transpose(rows), strict=True):
+        print(f"{name}: mean {values.mean():.2f}, p50/p90/max", *np.percentile(values, [50, 90, 100]).round(1))
+    print("digest:", xxh3_64("".join(digests).encode()).hexdigest())
+    if options.digests:
+        options.digests.write_text("\n".join(digests) + "\n")
+    if options.profile:
+        print_profile(profile, len(rows) * options.worker_count, options.profile)
+
+
+def print_profile(profile, attempt_count, row_count):
+    print("calls, own ms and cumulative ms for each worker and attempt")
+    rows = sorted(pstats.Stats(profile).stats.items(), key=lambda item: -item[1][3])
+    for (path, _, name), (_, call_count, own_s, total_s, _) in rows[:row_count]:
+        times = (f"{1e3 * time_s / attempt_count:6.2f}" for time_s in (own_s, total_s))
+        print(f"{call_count / attempt_count:7.1f}", *times, f"{Path(path).name}:{name[:60]}")
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("path", type=Path)
+    parser.add_argument("--worker-count", type=int, default=8)
+    parser.add_argument("--attempt-count", type=int)
+    parser.add_argument("--profile", type=int, default=0, help="the number of functions to list")
+    parser.add_argument("--digests", type=Path, help="a file for each attempt's digests of states and checkpoints")
+    return parser.parse_args(sys.argv[2:])
+
+
+if __name__ == "__main__":
+    if sys.argv[1:2] == ["record"]:
+        record_frames(Path(sys.argv[2]), sys.argv[3:])
+    else:
+        replay_frames(parse_options())
