@@ -1,6 +1,6 @@
 """Measures the estimator's CPU time on recorded frames, and prints digests that show whether its results have changed.
 
-    python -m benchmarks.replay.attempts record storm.frames scenarios/storm.toml --seed 7302 --end-s 4 --interval-ms 100
+    python -m benchmarks.replay.attempts record storm.frames scenarios/storm.toml --end-s 4 --interval-ms 100
     python -m benchmarks.replay.attempts run storm.frames --worker-count 8
 
 All workers share one core, and each has a virtual clock that only its own CPU time and the arrival of messages advance.

@@ -64,6 +64,8 @@ def _describe_value(value: Any, names: tuple[str, ...], callees: list[Any]) -> o
 
     Of a module or class, only the attributes in `names` count.
     """
+    if isinstance(value, types.FunctionType) and isinstance(getattr(value, "__wrapped__", None), Dispatcher):
+        value = vars(value)["__wrapped__"]
     if isinstance(value, Dispatcher | _Intrinsic):
         value = value.py_func if isinstance(value, Dispatcher) else value._defn
     if isinstance(value, types.FunctionType | types.ModuleType | type):

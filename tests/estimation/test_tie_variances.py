@@ -1,9 +1,12 @@
 """What an area tells its neighbours about a flow has the variance that the area itself would publish."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
 from gridtwin.estimation.network.breakers import get_estimated_flow
+from gridtwin.structs import get_fields
 from tests.estimation.timeline import Timeline, create_ring_system
 
 
@@ -15,4 +18,4 @@ def test_an_observed_flow_that_only_the_regularization_bounds_has_the_variance_o
     rows = tables.rows.reshape(-1, 2)[tables.flow_start + end]
     rows["variance"], rows["excess"], rows["weight"] = 0.0, 5000.0, 4.0
     records = {name: getattr(tables, name).view(np.recarray) for name in ("ends", "buses", "rows", "doubts")}
-    assert get_estimated_flow(tables._replace(**records), end)[2:4] == pytest.approx((0.25, 0.25))
+    assert get_estimated_flow(SimpleNamespace(**get_fields(tables) | records), end)[2:4] == pytest.approx((0.25, 0.25))

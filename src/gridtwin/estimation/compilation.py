@@ -35,6 +35,16 @@ def record_signatures(run: Callable[[], None]) -> Signatures:
         _recordings.pop()
 
 
+class _KernelType(numba.types.Dispatcher):  # type: ignore[misc]
+    """Lets a kernel call another, with the one signature that Python uses too: a constant argument is no new type."""
+
+    def get_call_type(self, context: Any, arguments: Any, keywords: Any) -> Any:
+        return super().get_call_type(context, tuple(map(numba.types.unliteral, arguments)), keywords)
+
+
+numba.extending.register_model(_KernelType)(numba.extending.models.OpaqueModel)
+
+
 def _compile_cached(function: Function, **options: bool) -> Function:
     """Compile `function` for the argument types of its first call, which every later call must repeat."""
     kernel = create_cached_kernel(function, no_cfunc_wrapper=True, **options)
@@ -47,7 +57,7 @@ def _compile_cached(function: Function, **options: bool) -> Function:
         if _recordings and (placeholder := _create_placeholder(function.__annotations__["return"])) is not Ellipsis:
             _recordings[-1][kernel] = signature
             return placeholder
-        # Dispatch on `Tables` takes 3 to 7 microseconds, ten times as long as a call of the compiled function.
+        # Dispatch on record arrays takes several times as long as a call of the compiled function.
         target = kernel.compile(signature)
         return target(*arguments)
 
@@ -57,6 +67,7 @@ def _compile_cached(function: Function, **options: bool) -> Function:
     def call_kernel(*arguments: Any) -> Any:
         return target(*arguments)
 
+    vars(call_kernel)["_numba_type_"] = _KernelType(kernel)
     return cast(Function, call_kernel)
 
 
@@ -65,12 +76,12 @@ def _register_helper(function: Function, **options: bool) -> Function:
 
 
 def compile_allocating(function: Function) -> Function:
-    """Compile a kernel that Python calls, and that creates or returns arrays."""
+    """Compile a kernel that Python or other kernels call, and that creates or returns arrays."""
     return _compile_cached(function)
 
 
 def compile_entry(function: Function) -> Function:
-    """Compile a kernel that Python calls, and that creates no array. It omits reference counting."""
+    """Compile a kernel that Python or other kernels call, and that creates no array. It omits reference counting."""
     return _compile_cached(function, _nrt=False)
 
 

@@ -11,7 +11,6 @@ See journal/noise-bursts.md.
 
 import math
 from dataclasses import replace
-from typing import NamedTuple
 
 import numpy as np
 
@@ -61,6 +60,7 @@ from gridtwin.estimation.parameters import (
 )
 from gridtwin.model.frame import QUANTITY_DTYPE, Frame, QuantityFlag
 from gridtwin.model.sensors import MAX_READING_AGE_US
+from gridtwin.structs import Struct, define_struct
 
 PERIOD_SHIFT = 18
 PERIOD_COUNT = (STEP_MEMORY_US >> PERIOD_SHIFT) + 2
@@ -75,7 +75,8 @@ SUMMARY_DTYPE = np.dtype([("value", "f4"), ("variance", "f4")])
 """A quantity at its track's latest update. Reading these instead of the tracks makes a quiet gateway cheap."""
 
 
-class FilterArrays(NamedTuple):
+@define_struct
+class FilterArrays(Struct):
     quantity_map: RecordArray
     tracks: RecordArray
     summaries: RecordArray

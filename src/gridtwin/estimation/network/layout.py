@@ -8,11 +8,12 @@ bus at the far end of a tie. A *link* is the voltage mismatch across a branch, g
 it is zero if the branch is closed. Branch b has the ends 2b (from) and 2b + 1 (to).
 """
 
-from typing import NamedTuple
+from typing import Final
 
 import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array, RecordArray
+from gridtwin.structs import Struct, define_struct
 
 # How the flow at a branch end is modelled.
 MODE_ZERO = 0
@@ -367,18 +368,19 @@ ISLAND_DTYPE = np.dtype(
 """What a component learns from the whole grid's connectivity."""
 
 
-class Tables(NamedTuple):
+@define_struct
+class Tables(Struct):
     """One area's network, readings and estimate."""
 
-    own_count: int
+    own_count: Final[int]
     """The number of own buses; ghosts follow them in `buses`."""
-    injection_start: int
-    flow_start: int
-    current_start: int
-    link_start: int
+    injection_start: Final[int]
+    flow_start: Final[int]
+    current_start: Final[int]
+    link_start: Final[int]
     min_pivots: FloatArray
     """For each row of `point`: an unknown with less conditional information than this is undetermined."""
-    typical_sigma: float
+    typical_sigma: Final[float]
     """Of the area's power sensors."""
     buses: RecordArray
     ends: RecordArray
@@ -421,14 +423,15 @@ class Tables(NamedTuple):
     """Each row's value at `estimate_point`."""
 
 
-class Structure(NamedTuple):
+@define_struct
+class Structure(Struct):
     """The sparsity patterns for one choice of flow variables, with their numeric storage.
 
     Variables are numbered in elimination order, boundary buses last. A block is a row-major 2x2 matrix.
     """
 
-    interior_count: int
-    element_count: int
+    interior_count: Final[int]
+    element_count: Final[int]
     variable_slot: IndexArray
     """Each variable's row in `Tables.point`. Variable k < link count is the flow variable of link k."""
     entry_start: IndexArray

@@ -4,13 +4,14 @@ import numpy as np
 
 from gridtwin.arrays import ByteArray
 from gridtwin.estimation.network.layout import Tables
+from gridtwin.structs import get_fields
 
 
 class TableSnapshot:
     def __init__(self, target: Tables, source: Tables) -> None:
         """`restore_tables` gives `target` the present content of `source`, which has the same shapes."""
         self._pairs: list[tuple[ByteArray, ByteArray | int]] = []
-        for array, content in zip(target, source, strict=True):
+        for array, content in zip(get_fields(target).values(), get_fields(source).values(), strict=True):
             if isinstance(array, np.ndarray) and isinstance(content, np.ndarray) and content.size:
                 rows = content.view(np.uint8).reshape(len(content), -1)
                 # Most tables start with identical rows, and NumPy broadcasts the one that is kept.

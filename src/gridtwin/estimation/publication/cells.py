@@ -1,7 +1,7 @@
 """Where a frame has the reading of each published value. The final checks use it, and none of the solver's tables."""
 
 import math
-from typing import NamedTuple
+from typing import Final
 
 import numpy as np
 
@@ -10,6 +10,7 @@ from gridtwin.estimation.compilation import compile_entry, compile_inline
 from gridtwin.model.grid import get_end_buses
 from gridtwin.model.sensors import MAX_READING_AGE_US, SETTING_KINDS, SensorKind, compute_max_reading_age_us
 from gridtwin.model.system import System
+from gridtwin.structs import Struct, define_struct
 
 CELLS_PER_ELEMENT = 4
 """A *cell* is a value that a sensor can measure: the columns of each bus, then those of each branch but its loading."""
@@ -20,7 +21,8 @@ HOP_COUNT = 2
 """Fitted: a value without a reading rests on the readings within this distance."""
 
 
-class CellIndex(NamedTuple):
+@define_struct
+class CellIndex(Struct):
     """For consecutive areas. Rows are those of their concatenated frames, and buses and branches of their state."""
 
     cell_rows: IndexArray
@@ -40,7 +42,7 @@ class CellIndex(NamedTuple):
     setting_keys: Int64Array
     """Sorted: SETTING_KEY_STRIDE times the SettingKind, plus the element's index in the `System`."""
     setting_rows: IndexArray
-    max_age_us: int
+    max_age_us: Final[int]
     """The greatest age at which any reading of the whole grid is evidence."""
 
 

@@ -1,7 +1,7 @@
 """The list of an area's rejected sensors, with reasons."""
 
 import math
-from typing import NamedTuple
+from typing import Final
 
 import numpy as np
 
@@ -13,6 +13,7 @@ from gridtwin.estimation.network.physics import wrap_angle
 from gridtwin.estimation.parameters import MAX_SCAN_SKEW_US, READMISSION_SIGMAS
 from gridtwin.model.frame import QuantityFlag, RejectionReason
 from gridtwin.model.state import REJECTION_DTYPE, ValueFlag
+from gridtwin.structs import Struct, define_struct
 
 _OUTVOTED, _DISPUTED = int(RejectionReason.OUTVOTED), int(RejectionReason.DISPUTED)
 _RESIDUAL, _REVERSED = int(RejectionReason.RESIDUAL), int(RejectionReason.REVERSED)
@@ -23,8 +24,9 @@ TYPICAL_SCALE_ERRORS = (2.0, math.sqrt(2), math.sqrt(3), 3.0, 10.0, 100.0, 1000.
 """Each of these or its inverse results from a wrong transformer ratio, phase convention or unit."""
 
 
-class SensorIndex(NamedTuple):
-    first_sensor: int
+@define_struct
+class SensorIndex(Struct):
+    first_sensor: Final[int]
     sensor_quantity: IndexArray
     """For each of the area's sensors, its row in the frame's quantities; -1 for a breaker sensor."""
     quantity_start: IndexArray
