@@ -135,14 +135,25 @@ The marks in old logs are still read. The code is not shorter: about 1,950 lines
 
 ## What remains
 
-Q110 to Q112 have expected failures; the rest is by reading.
+Q110 to Q114 had one form: something that was no proof stood in for one. Each shortcut is gone, and the report is unknown instead.
 
-- Q111: a flow that a gateway's former shard stored with a time after the move is reviewed only once it has been forwarded. If a crash delays that by over 5 s, the report can apply until the copy arrives.
-- Q110: a conflicting copy of a flow, with good quality, does not revoke a confirmation; a flagged one does. A summary cannot tell such a copy from any other reading of that time. Revoking on
-  all of them would withhold the report in every version, since live readings always arrive after a version with a later as-of time.
-- Q112: a clock correction logs the report again with the present time, which is after the readings that followed its true entry. That time is not stored, and 0.4.0 dated the copy in the same way.
-- Q113: if the part with a state is lost for good, the state starts anew. A report that flows had overruled can then apply again after a newer agreement.
-- Q114: summaries have no heartbeats, so late ones that confirm an on-change reading from before the report are no evidence.
+| ID | The shortcut | Now | Price |
+|---|---|---|---|
+| Q110 | Confirming flows settled earlier flows, but a summary cannot tell a conflicting copy from a new reading | Flows settle nothing; the `confirmation` field and its revocation are deleted | Every late flow gets its review unless a status agrees. Meanwhile the confirming flows give the position. Not measured in a storm. |
+| Q111 | A review cleared times whose readings it could not see | It first compares the event times under the former and the present key | One scan for each step, only for gateways that have moved |
+| Q112 | A clock correction gave the report the present time | The copy is overruled | The operator enters it again |
+| Q113 | A lost state started anew | The area stores a loss marker, which overrules its earlier reports | The same |
+| Q114 | Only a fresh frame showed heartbeats | Any reported interval that contains the reading counts | None |
+
+Tried on paper for Q110: revoking a confirmation at the next verdict leaves one wrong version, and counting only confirmations without later arrivals counts none in a live stream.
+For Q112, the step of the clock bounds the true time only from above, because the length of the downtime is unknown.
+
+Q115 is a limit in the manual. The report's worker cannot know the other workers' cuts without a round after the frames, and the effect equals a reading that arrives 0.2 s later.
+Heartbeats are still missed if a log node restarts between their late arrival and its next frame, and the reading is over 16 s old.
+
+`test_overrides_that_a_wrong_clock_has_dated_keep_their_effect` expected the redated reports to apply, and now expects them to be overruled. The flow cases of three tests of agreements became status cases,
+and the random histories' oracle no longer counts a flow as an agreement, which is stricter.
+
 - After the upgrade, a report beside live flows that do not decide needs one past state for every 4 s since its entry. Entering it again is faster.
 - A switch without a sensor needs no status here, and a watch without points is covered at once. But overrides still name their breaker by a sensor, and a moved breaker's old state stays until the report expires.
 

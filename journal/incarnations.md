@@ -71,7 +71,8 @@ their kernels. It now ends when the disks are formatted. In a rolling upgrade fr
 - A cluster on several machines needs one more command. A shard that has lost all disks takes no readings until `accept-loss` runs; its gateways spool.
 - Each log and API node reads the head once more each second (less often above 50 nodes), and probes the store's monitoring port once at its start and while that read fails.
 - **Remains:** an earlier quorum that reaches no node of the new store, or runs 0.4.0, still acknowledges. Nothing tells it from a partition, in which ingest must continue.
-  Its gateways then raise the silence alarm in the restored cluster.
+  Its gateways then raise the silence alarm in the restored cluster. A lease from the store would end it, but would also stop all ingest whenever etcd has no quorum, which the promises forbid.
+  So R52 is a limit in the manual, and `test_members_that_outlast_a_restore_stop_until_their_own_store_returns` asserts both halves.
 - An added result shard formats itself, as the manual of 0.4.0 describes. A store that was rolled back to before the addition, with all three disks lost, would do so again.
 
 ## Changed tests
@@ -100,7 +101,7 @@ and 404 for the other's. `restore` takes the newest whoever wrote it. A trial ca
 | In an administrator's directory without node data, it succeeded while the cluster ran, and replaced that directory's ID and certificates | It refuses while a log node answers |
 | After it, no credential of a 0.4.0 directory was valid, and neither it nor the changelog said so | Both name `credentials confirm` |
 | `cluster restart` upgraded the workers first, although the changelog says API nodes first. An API node of 0.4.0 rendered a new version's CSV without `critical` and the evidence age, and an upgraded one with them (P8). | Log, API, history and what-if nodes go first |
-| A loss of only blobs is forgotten if the formatted members restart before it is accepted, once the head no longer names them. The shard was `serving`, `accept-loss` found nothing, and the lost versions answered 503. | Open. The members would have to store what the head named. |
+| A loss of only blobs is forgotten if the formatted members restart before it is accepted, once the head no longer names them. The shard was `serving`, `accept-loss` found nothing, and the lost versions answered 503. | S40: a member remembers that `accept-loss` formatted it, and reports the loss marker as lost until it has that. Storing what the head named would miss a shard that the head had ceased to name before. |
 
 **Tests.** The changed ones of the log, the archive, backups and `metadata restore` are as strict. The deleted tests of restored revocations have successors in `access/test_restore.py`.
 A25's test observes 6 polls instead of 10 s, which suffices now that no timer ends the wait.

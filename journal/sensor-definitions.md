@@ -30,6 +30,7 @@ neighbour's ID. Now all are stored, and a new one skips those in use.
   its model was ever changed, and accepts a gateway that returns the `restore_id` of its first Welcome. Sending every such client a table was rejected: the simulator would
   hold 1.4 million IDs.
 - **A table of 0.4.0 adopts definitions also from a restored cluster,** where IDs agree and neither table shows a redefinition. Nothing could release its readings later.
+  Two histories with equal IDs and different meanings leave the same bytes in such a spool, so the rest of R32 is a limit in the manual. `test_no_reading_is_sent_as_another_sensor` asserts that any visible redefinition holds the readings.
 
 ## Check
 

@@ -144,3 +144,13 @@ The changed tests of sessions, RPC, recovery and foreign nodes are as strict as 
 | `runtime/test_credentials.py`, `test_security.py`, `api/test_sessions.py`, `protocol/test_rpc.py`, `cluster/test_recovery.py` | Rewritten for the registry and the handshake; restarts without a quorum are in the state machine |
 | `api/test_foreign_node.py` | A refusal beside a stopped node is reported after `timeout_s` (A41) |
 | The reproduction of S25 with `--object key` | Obsolete: it looks for `cluster.key` in clear in the backup. Its audit variant remains. |
+
+## Limits that no rule removes
+
+These left the known issues for [the manual](../docs/administrators.md#credentials).
+
+| ID | Why no rule decides it | Test of the safe default |
+|---|---|---|
+| S31 | A credential computed from a copied `cluster.key` equals the gateway's own, and the upgrade must keep that one | `access/test_upgrade.py`: only the credentials in use stay valid |
+| Y205 | Whoever has a host's keys is that host until it is revoked. A recovered registry cannot list certificates that were issued after its backup. | `access/test_etcd.py`, and the revocation test of `runtime/test_rpc_handshake.py` |
+| Y206 | Without TLS a client has no way to authenticate a port, and browsers on loopback must work without an installed authority | `test_a_process_that_holds_a_nodes_port_gets_no_secret_and_no_message` |

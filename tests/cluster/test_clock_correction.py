@@ -90,7 +90,8 @@ async def post_report(cluster, breaker_id, reason, duration_s, timeout_s=TIMEOUT
         await client.request("POST", "/v1/overrides", body=body | {"duration_s": duration_s})
 
 
-async def test_overrides_that_a_wrong_clock_has_dated_keep_their_effect(cluster, small_system):
+async def test_overrides_that_a_wrong_clock_has_dated_keep_their_order(cluster, small_system):
+    """Q112: the true time of such a crew report is unknown, so it applies only when it is entered again."""
     breakers = [0, 2, 4]
     withdrawn_id, reported_id, later_id = (
         small_system.sensors.id[row].decode() for row in small_system.breakers.sensor_index[breakers]
@@ -117,7 +118,10 @@ async def test_overrides_that_a_wrong_clock_has_dated_keep_their_effect(cluster,
     await post_report(cluster, reported_id, "standing", 3 * DAY_S)
     await post_report(cluster, later_id, "withdrawn later", 3 * DAY_S)
     await restart_cluster(cluster, 0)
-    assert await list_reports(0) == (["standing", "withdrawn later"], [False, True, True])
+    assert await list_reports(0) == (["standing", "withdrawn later"], [False, False, False])
+    async with connect_operator(cluster) as client:
+        assert all(item.overruled_at for item in await client.list_overrides())
+    await post_report(cluster, reported_id, "standing", 3 * DAY_S)
 
     await post_report(cluster, later_id, "withdrawal", 0)
     await post_report(cluster, withdrawn_id, "renewed", 3 * DAY_S)

@@ -15,9 +15,10 @@ from gridtwin.cluster.fencing import FENCE_NAME
 from gridtwin.cluster.initialization import get_profile_path, initialize_cluster
 from gridtwin.cluster.layout import Layout
 from gridtwin.cluster.supervisor import Supervisor
-from gridtwin.errors import InvalidInputError, UnavailableError
-from gridtwin.log.blobs import BlobRef, PutBlob
-from gridtwin.log.formatting import fetch_log_statuses
+from gridtwin.errors import DataDeletedError, InvalidInputError, UnavailableError
+from gridtwin.log.blobs import BlobRef, GetBlob, PutBlob
+from gridtwin.log.entries import StreamKind, create_stream_id
+from gridtwin.log.formatting import fetch_log_statuses, format_shard
 from gridtwin.runtime.config import EstimationConfig
 from gridtwin.runtime.config_file import load_config
 from tests.polling import TIMEOUT_S, retry_while_unavailable
@@ -84,6 +85,35 @@ async def test_empty_disks_are_bootstrapped_once(small_system, tmp_path):
         await wait_for_log_states(cluster.config, ["incomplete"] * 3)
 
 
+async def test_a_loss_that_no_version_names_is_remembered_until_it_is_accepted(small_system, tmp_path):
+    """S40."""
+    config_path = initialize_cluster(tmp_path / "grid", small_system, LAYOUT, estimation=ESTIMATION)
+
+    async def list_loss(*options):
+        status, output = await run_command("log", "accept-loss", config_path, 0, *options)
+        return (status == 0 or "--confirm" in output) and output
+
+    with contextlib.ExitStack() as stack:
+        stack.callback((cluster := Supervisor(config_path)).stop)
+        log_names = [node.name for node in cluster.config.get_nodes("log")]
+        for name in log_names:
+            shutil.rmtree(Path(cluster.config.data_directory) / name)
+        cluster.start([*log_names, cluster.config.get_nodes("metadata")[0].name])
+        await wait_for_log_states(cluster.config, ["empty"] * 3)
+        async with connect_to_nodes(cluster.config) as peers:
+            await format_shard(cluster.config.get_nodes("log"), 0, peers, is_after_loss=True)
+        cluster.processes.stop(log_names)
+        cluster.processes.start(log_names)
+        await wait_for_log_states(cluster.config, ["serving"] * 3)
+        assert "before its disks were formatted" in (output := await wait_until(list_loss))
+        assert "The loss is accepted" in await list_loss("--confirm", output.split()[-1])
+        assert "knows of no entry that is lost" in await list_loss()
+        async with connect_to_nodes(cluster.config) as peers:
+            request = GetBlob(BlobRef(0, create_stream_id(StreamKind.BLOB, 1), 0, 1))
+            with pytest.raises(DataDeletedError):
+                await peers.get(cluster.config.get_node(log_names[0]).rpc_address).call(request, bytes, TIMEOUT_S)
+
+
 async def test_a_reset_cluster_archives_below_its_own_incarnation_id(small_system, tmp_path):
     """docs/storage.md has the administrator delete the earlier incarnation's directory of the archive."""
     config_path = initialize_cluster(tmp_path, small_system, LAYOUT)
@@ -118,6 +148,7 @@ async def test_a_reset_is_refused_while_nodes_run_on_other_machines(small_system
 
 
 async def test_members_that_outlast_a_restore_stop_until_their_own_store_returns(small_system, tmp_path):
+    """R52. While no store answers they acknowledge, as they must in a partition."""
     layout = replace(LAYOUT, spare_count=2)
     config_path = initialize_cluster(tmp_path / "grid", small_system, layout, estimation=ESTIMATION)
     spare_names, restored_path = ["spare-0", "spare-1"], tmp_path / "restored" / "cluster.toml"

@@ -180,7 +180,7 @@ class World:
         self.is_branch_open = False
         self.is_history_up, self.review_delay_s, self.past_state_count = True, 0.0, 0
         context = SimpleNamespace(config=self, clock=SimpleNamespace(get_time_us=lambda: self.now_us), models=self)
-        self.reviewer, self.tracker = LateFlowReviewer(context, self, self, self), None
+        self.reviewer, self.tracker = LateFlowReviewer(context, self, self, self, self), None
         self.replace_worker()
         self.add_override(STATUS, duration_s, "open")
 

@@ -22,6 +22,7 @@ from tests.support.crew_simulation import (
     SECOND_STATUS,
     STATUS,
     STATUSES,
+    Reading,
     World,
 )
 from tests.telemetry.support import get_time_us
@@ -152,11 +153,25 @@ def test_a_change_during_a_suppression_only_disputes_the_report_afterwards(world
     require_lasting_result(world, WITHHELD)
 
 
-def test_a_position_from_before_the_report_disputes_it_once_heartbeats_confirm_it(world):
+@pytest.mark.parametrize(
+    ("delay_s", "intervals_s", "expected"),
+    [
+        (0, [(-4, 2)], WITHHELD),
+        (20, [(-4, 2)], WITHHELD),
+        (20, [(15, 20), (-4, 2)], WITHHELD),
+        (20, [(15, 20), (-4, -1)], APPLIED),
+    ],
+    ids=["fresh", "q114_late", "q114_late_before_a_gap", "ended_before_the_report"],
+)
+def test_a_position_from_before_the_report_disputes_it_once_heartbeats_confirm_it(
+    world, delay_s, intervals_s, expected
+):
     world.add_reading(STATUS, -3, DIFFERS)
+    assert world.publish_version(delay_s + 0.1).is_applied == (delay_s > 0)
     gateway = world.model.layout.sensor_gateway[world.model.rows[STATUS]]
-    world.shards[0].table.intervals[gateway, 0] = get_time_us(-4), get_time_us(2)
-    require_lasting_result(world, WITHHELD)
+    for index, interval_s in enumerate(intervals_s):
+        world.shards[0].table.intervals[gateway, index] = [*map(get_time_us, interval_s)]
+    require_lasting_result(world, expected)
 
 
 def test_chatter_disputes_the_report_but_is_no_operation(world):
@@ -181,7 +196,7 @@ def test_q36_any_number_of_changes_that_flows_refute_overrules_no_report(world, 
         assert world.get_evidence() == Evidence.CONFLICT
     assert world.publish_versions(7) == WITHHELD
     world.add_override(STATUS, 100)
-    assert world.publish_version() == APPLIED
+    assert world.publish_versions(3 if trigger == "move_gateway" else 1) == APPLIED  # A move's flows get a review.
 
 
 @pytest.mark.parametrize("trigger", TRIGGERS)
@@ -225,33 +240,82 @@ def test_q62_the_start_of_a_long_replay_is_reviewed(world, value, expected):
     assert set(results) == {WITHHELD, expected}
 
 
-@pytest.mark.parametrize("sensor", [STATUS, NEAR_FLOW])
-def test_a_fresh_agreement_spares_the_review_of_a_replay(world, sensor):
+def test_a_fresh_agreement_spares_the_review_of_a_replay(world):
     world.publish_version(400)
     world.is_history_up = False
     world.add_reading(FAR_FLOW, 100, NEUTRAL)
-    send_statuses(world, sensor, AGREES)
+    send_statuses(world, STATUS, AGREES)
     assert world.publish_versions(7) == APPLIED
 
 
-def test_a_review_is_cancelled_once_flows_have_confirmed_the_report(world):
+def test_a_review_is_cancelled_once_a_status_has_agreed(world):
     world.publish_versions(10)
     world.add_reading(FAR_FLOW, 2, NEUTRAL)
     assert world.publish_version(0.05) == WITHHELD
-    world.add_reading(NEAR_FLOW, world.time_s, AGREES)
+    world.add_reading(STATUS, world.time_s, AGREES)
     world.publish_version(0.05)
-    assert (world.publish_versions(3), world.past_state_count) == (APPLIED, 0)
+    assert (world.publish_versions(7), world.past_state_count) == (APPLIED, 0)
 
 
-@pytest.mark.parametrize(("sensor", "agreeing_sensor"), [(STATUS, STATUS), (FAR_FLOW, NEAR_FLOW)])
-def test_a_past_state_does_not_rest_on_an_agreement_that_a_later_copy_has_voided(world, sensor, agreeing_sensor):
+def test_q110_flows_that_confirm_the_report_spare_no_review(world):
+    world.publish_versions(10)
+    world.add_reading(FAR_FLOW, 2, DIFFERS)
+    world.add_reading(NEAR_FLOW, 10, AGREES)
+    world.publish_version(0.05)
+    world.add_reading(NEAR_FLOW, 10, DIFFERS)
+    results = [world.publish_version() for _ in range(10)]
+    assert (results[-1], APPLIED in results) == (OVERRULED, False)
+
+
+@pytest.mark.parametrize(("value", "expected"), [(NEUTRAL, APPLIED), (DIFFERS, OVERRULED)])
+def test_q111_a_flow_on_a_former_shard_withholds_the_report_until_it_is_forwarded(world, value, expected):
+    world.publish_versions(10)
+    world.move_gateway()
+    world.store_reading(world.models[0], reading := Reading(NEAR_FLOW, 10.5, value))
+    world.publish_versions(5)
+    assert [world.publish_version() for _ in range(10)] == [WITHHELD] * 10
+    world.store_reading(world.model, reading)
+    assert world.publish_versions(20) == expected
+
+
+@pytest.mark.parametrize("trigger", [None, "replace_worker", "move_gateway"])
+def test_q113_a_report_whose_state_is_lost_applies_only_when_it_is_entered_again(world, trigger):
+    world.add_reading(NEAR_FLOW, 0.5, DIFFERS)
+    assert world.publish_versions(8) == OVERRULED
+    world.replace_worker()
+    world.tracker.mark_states_lost(world.model.area)
+    world.publish_version(frameless_areas=[world.model.area])
+    if trigger:
+        getattr(world, trigger)()
+    send_statuses(world, STATUS, AGREES)
+    assert world.publish_versions(8) == OVERRULED
+    world.add_override(STATUS, 100, "open")
+    assert world.publish_versions(2) == APPLIED
+
+
+def test_q115_a_reading_that_another_shard_stores_during_a_version_counts_in_the_next(world):
+    world.publish_versions(10)
+    summarize_readings = world.shards[FAR_AREA].service.summarize_readings
+
+    async def store_reading_after_summary(request):
+        summary = await summarize_readings(request)
+        world.add_reading(FAR_FLOW, 2, DIFFERS)
+        return summary
+
+    world.shards[FAR_AREA].service.summarize_readings = store_reading_after_summary
+    world.publish_version(0.05)
+    assert not any(world.publish_version(0.05).is_applied for _ in range(10))
+
+
+@pytest.mark.parametrize("sensor", [STATUS, FAR_FLOW])
+def test_a_past_state_does_not_rest_on_an_agreement_that_a_later_copy_has_voided(world, sensor):
     world.is_history_up = False
     world.publish_versions(10)
     world.add_reading(sensor, 2, DIFFERS)
-    send_statuses(world, agreeing_sensor, AGREES)
+    send_statuses(world, STATUS, AGREES)
     world.publish_versions(9)
     assert world.is_applied_in_past(18.5)
-    world.add_reading(agreeing_sensor, 10.5, AGREES, Quality.INVALID)
+    world.add_reading(STATUS, 10.5, AGREES, Quality.INVALID)
     send_statuses(world, SECOND_STATUS, AGREES)
     world.publish_versions(7)
     assert not world.is_applied_in_past(18.5)

@@ -40,6 +40,8 @@ class FormatShard(msgspec.Struct):
     """Makes a member of `shard` whose state is `empty` serve it. Answered once it has opened its store."""
 
     shard: int
+    is_after_loss: bool = False
+    """The shard has had entries, which the member reports as lost until that is accepted."""
 
 
 def get_shard_directory(node_directory: Path, shard: int) -> Path:
@@ -130,9 +132,9 @@ async def list_empty_members(membership: Membership, peers: RpcPool) -> list[str
     return [name for name in membership.names if is_answered and statuses[name].state == "empty"]
 
 
-async def format_shard(members: Sequence[NodeConfig], shard: int, peers: RpcPool) -> None:
-    clients = [peers.get(node.rpc_address) for node in members]
-    await asyncio.gather(*(client.call(FormatShard(shard), NoneType, FORMAT_TIMEOUT_S) for client in clients))
+async def format_shard(members: Sequence[NodeConfig], shard: int, peers: RpcPool, is_after_loss: bool = False) -> None:
+    clients, request = [peers.get(node.rpc_address) for node in members], FormatShard(shard, is_after_loss)
+    await asyncio.gather(*(client.call(request, NoneType, FORMAT_TIMEOUT_S) for client in clients))
 
 
 async def wait_for_contact(members: Sequence[NodeConfig], shard: int, peers: RpcPool) -> None:

@@ -94,8 +94,8 @@ class StatusEvidence(msgspec.Struct, frozen=True, array_like=True):
 
     sensor_id: str
     time_us: int
-    age_us: int
-    """Since the position was last confirmed."""
+    confirmed_us: int
+    """The time up to which the gateway's heartbeats confirm an on-change reading; `time_us` for a periodic one."""
     position: int
     """Position.OPEN or CLOSED, or 0 without a good reading."""
     evidence: int

@@ -146,7 +146,8 @@ async def _redate_overrides(queries: TelemetryQueries, now_us: int, manifest: Ma
             newest,
             created_at_us=time_us,
             expires_at_us=time_us + remaining_us,
-            overruled_at_us=min(newest.overruled_at_us, time_us),
+            # The true time of a crew report is unknown, so any earlier reading may have contradicted it.
+            overruled_at_us=time_us if newest.position else 0,
             disputed_at_us=min(newest.disputed_at_us, time_us),
             confirmations_us=UNSET,
         )

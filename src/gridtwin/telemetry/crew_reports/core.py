@@ -7,17 +7,19 @@ Rules (docs/telemetry.md gives the reasons):
 
 1. Coverage. Each watched shard has a cursor: a cut and an as-of time. The state reflects every watched reading in that
    cut up to that time. A report applies only if every cursor has reached the version.
-2. A good status with the other position disputes the report, however late it arrives.
+2. A good status with the other position disputes the report, however late it arrives. So does an earlier on-change
+   reading that the gateway's heartbeats confirm after the report.
 3. Only a fresh status is an agreement, and only if no copy of it is void. A void copy that arrives later revokes it.
 4. An analog reading is unevaluated until a later version has estimated it while it was fresh, with a verdict, or until
    a review has. An expired, unevaluated reading withholds the report.
-5. A status agreement settles all earlier evidence. Flows that confirm the report settle only earlier flows, and only
-   until one of their readings gets a void copy.
-6. A review clears no time for which a reading has arrived since it started.
+5. A status agreement settles all earlier evidence. Flows settle nothing: a summary cannot tell a conflicting copy of a
+   flow from a new one.
+6. A review clears no time for which a reading has arrived since it started, or has yet to be forwarded after a move.
 7. Flows that exclude the position overrule the report for good. So does an operation: a sensor's change to the other
    position that no flows refute, that is no chatter, and that follows no suppression.
 8. Flows can exclude "closed" at both ends of a branch, but at neither alone. A version that lacks both reports then
    leaves its readings to a review, which applies both.
+9. A report whose proof can no longer be made counts as overruled: its state is lost, or a wrong clock has dated it.
 
 For each version the caller runs `add_frame`, `add_statuses` and `add_analogs` as summaries arrive, `start_version`, and
 `add_verdict` after the estimate.
@@ -32,12 +34,15 @@ import msgspec
 from gridtwin.model.frame import CrewReport, Evidence, StatusEvidence
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position
 from gridtwin.protocol.batch import MAX_CLOCK_LEAD_US, MAX_EVENT_TIME_US
+from gridtwin.protocol.overrides import MAX_OVERRIDE_DURATION_US
 from gridtwin.telemetry.crew_reports.spans import Span, clip_spans, merge_spans, subtract_spans
 from gridtwin.telemetry.crew_reports.watches import NO_AREA
 from gridtwin.telemetry.layout import STATUS_LOOKBACK_US
 
 ReportId = tuple[int, int, int]
 """The breaker's permanent key, the creation time and the position. No model change affects it."""
+LOSS_MARKER_KEY = -1
+"""The `breaker_key` of a state that says that its area has lost the states of all reports up to `created_at_us`."""
 
 
 class ReadingKind(IntEnum):
@@ -135,8 +140,6 @@ class ReportState(msgspec.Struct, array_like=True):
     """By sensor ID, which a move keeps."""
     no_operation_until_us: int = 0
     """Status changes up to this time were chatter, or flows have refuted them."""
-    confirmation: Span = (0, 0)
-    """The event times of the readings that last confirmed the position."""
     arrivals: list[tuple[int, int, Span]] = []
     """The analog readings that the newest frames may lack: the as-of time at their arrival, their area and times."""
     unevaluated: dict[int, list[Span]] = {}
@@ -146,7 +149,7 @@ class ReportState(msgspec.Struct, array_like=True):
     overtaking: list[Span] | None = None
     """During a review, the times of the readings that have arrived since its start."""
     void_times: list[Span] = []
-    """Of all watched sensors, for `adopt_proof`."""
+    """Of all status sensors, for `adopt_proof`."""
 
     @property
     def id(self) -> ReportId:
@@ -177,8 +180,7 @@ class ReportState(msgspec.Struct, array_like=True):
             self.no_operation_until_us = max(self.no_operation_until_us, as_of_us)
         elif item.evidence == Evidence.FRESH and item.position == self.position:
             status.add_agreement(item.time_us)
-        elif item.evidence == Evidence.FRESH and as_of_us - item.age_us > self.created_at_us:
-            # Heartbeats have confirmed an on-change reading from before the report.
+        if item.position != self.position and item.time_us <= self.created_at_us < item.confirmed_us:  # Rule 2.
             status.differed_us = max(status.differed_us, self.created_at_us + 1)
 
     def add_statuses(self, sensor_id: str, kind: int, span: Span) -> None:
@@ -191,18 +193,10 @@ class ReportState(msgspec.Struct, array_like=True):
 
     def add_analogs(self, area: int, kind: int, span: Span, as_of_us: int) -> None:
         """`as_of_us` is that of the newest frames that have been requested."""
-        if kind == ReadingKind.VOID:
-            self.void_times = merge_spans([*self.void_times, span])
-            self.revoke_confirmation(span)
-        elif span[1] > self.created_at_us:
+        if kind != ReadingKind.VOID and span[1] > self.created_at_us:
             self.arrivals.append((as_of_us, area, span))
             if self.overtaking is not None:
                 self.overtaking = merge_spans([*self.overtaking, span])
-
-    def revoke_confirmation(self, void: Span) -> None:
-        """Rule 5."""
-        if clip_spans([void], *self.confirmation):
-            self.confirmation = 0, 0
 
     def start_version(self, as_of_us: int, is_covered: bool) -> None:
         is_clock_corrected = as_of_us < self.as_of_us
@@ -246,17 +240,15 @@ class ReportState(msgspec.Struct, array_like=True):
         """Rules 4 and 5."""
         if not (pending := self.list_pending()):
             return pending
-        start_us = max(self._get_settled_time_us(), self.confirmation[0])
-        return merge_spans(clip_spans(pending, start_us, as_of_us - MAX_READING_AGE_US - 1))
+        return merge_spans(clip_spans(pending, self._get_settled_time_us(), as_of_us - MAX_READING_AGE_US - 1))
 
     def add_verdict(self, verdict: Verdict, as_of_us: int, areas: Collection[int]) -> None:
-        """Rules 4, 5 and 7. `areas` are the watched ones that had a frame."""
+        """Rules 4 and 7. `areas` are the watched ones that had a frame."""
         if verdict.outcome == Outcome.EXCLUDED:
             self.overrule_report(verdict.evidence_time_us, as_of_us)
         elif verdict.outcome != Outcome.UNDECIDED:
             self._clear_times(areas, [(as_of_us - MAX_READING_AGE_US, as_of_us)])
             if verdict.outcome == Outcome.CONFIRMED:
-                self.confirmation = verdict.evidence_time_us, as_of_us
                 refuted_us = verdict.evidence_time_us - MAX_CLOCK_LEAD_US
                 self.no_operation_until_us = max(self.no_operation_until_us, refuted_us)
             elif 0 < (operated_us := self._find_operation()) <= as_of_us:
@@ -267,6 +259,11 @@ class ReportState(msgspec.Struct, array_like=True):
         if evidence_time_us > self.created_at_us and not self.overruled_at_us:
             self.overruled_at_us = min(as_of_us, evidence_time_us + MAX_READING_AGE_US)
             self.cursors, self.statuses, self.arrivals, self.unevaluated = {}, {}, [], {}
+
+    def apply_loss_markers(self, states: Iterable["ReportState"], as_of_us: int) -> None:
+        """Rule 9, for a new state. `states` are those of the areas that may have had an earlier one."""
+        if any(item.breaker_key == LOSS_MARKER_KEY and item.created_at_us >= self.created_at_us for item in states):
+            self.overrule_report(as_of_us, as_of_us)
 
     def require_review(self, as_of_us: int) -> None:
         """Rule 8. No version clears the times of NO_AREA."""
@@ -291,8 +288,7 @@ class ReportState(msgspec.Struct, array_like=True):
         for sensor_id, item in later.statuses.items():
             if not (own := self._get_status(sensor_id)).is_suppressed and item.differed_us > own.differed_us:
                 return False
-        agreements = [self.confirmation, *((item.agreed_us, item.agreed_us) for item in self._list_used_statuses())]
-        if any(clip_spans(later.void_times, *span) for span in agreements):
+        if any(clip_spans(later.void_times, item.agreed_us, item.agreed_us) for item in self._list_used_statuses()):
             return False
         self.arrivals, self.unevaluated = [], {0: later.list_pending()}
         return True
@@ -341,3 +337,8 @@ def get_report_id(report: CrewReport) -> ReportId:
 
 def create_state(report: CrewReport) -> ReportState:
     return ReportState(*get_report_id(report), report.expires_at_us)
+
+
+def create_loss_marker(as_of_us: int) -> ReportState:
+    """For an area whose states in the version of `as_of_us` are lost. Like any orphan, it stays until it expires."""
+    return ReportState(LOSS_MARKER_KEY, as_of_us, 0, as_of_us + MAX_OVERRIDE_DURATION_US, is_orphan=True)

@@ -2,22 +2,29 @@
 
 from collections.abc import Callable, Iterator
 from itertools import islice
+from typing import NamedTuple
 
 import numpy as np
 
-from gridtwin.arrays import IndexArray, RecordArray
+from gridtwin.arrays import IndexArray, Int64Array, RecordArray
 from gridtwin.model.catalog import list_element_keys
 from gridtwin.model.frame import CrewReport, Evidence, StatusEvidence
 from gridtwin.model.sensors import Position
-from gridtwin.model.system import System, list_area_rows
+from gridtwin.model.system import list_area_rows
 from gridtwin.protocol.overrides import OverrideIndex
 from gridtwin.telemetry.layout import TableLayout
 
 
+class TableView(NamedTuple):
+    layout: TableLayout
+    slots: RecordArray
+    intervals: Int64Array
+    """For each gateway, the disjoint intervals (from, until] that it has reported."""
+    overrides: OverrideIndex
+
+
 def list_reports(
-    layout: TableLayout,
-    slots: RecordArray,
-    index: OverrideIndex,
+    table: TableView,
     overrides: RecordArray,
     areas: IndexArray,
     as_of_us: int,
@@ -26,8 +33,9 @@ def list_reports(
 ) -> dict[int, list[CrewReport]]:
     """Return them by area, and mark each conflict with a fresh status in `breakers`, the rows of the ascending `areas`.
 
-    `overrides` are the active rows of `index`. `collect_sensor_evidence` treats each given member as a breaker.
+    `overrides` are the active rows of the table's. `collect_sensor_evidence` treats each given member as a breaker.
     """
+    layout = table.layout
     system, groups = layout.system, layout.breaker_groups
     first_rows = np.full(len(layout.breaker_start), -1)
     row_counts = layout.breaker_start[areas + 1] - layout.breaker_start[areas]
@@ -42,7 +50,7 @@ def list_reports(
     area_rows = targets - layout.breaker_start[report_areas]
     rows = first_rows[report_areas] + area_rows
     members = groups.members[list_area_rows(groups.start, targets)]
-    statuses = _iterate_statuses(system, slots, index, as_of_us, members, collect_sensor_evidence(members))
+    statuses = _iterate_statuses(table, as_of_us, members, collect_sensor_evidence(members))
     columns = (
         report_areas,
         groups.start[targets + 1] - groups.start[targets],
@@ -66,14 +74,18 @@ def list_reports(
 
 
 def _iterate_statuses(
-    system: System, slots: RecordArray, index: OverrideIndex, as_of_us: int, members: RecordArray, rows: RecordArray
+    table: TableView, as_of_us: int, members: RecordArray, rows: RecordArray
 ) -> Iterator[StatusEvidence]:
-    sensors = members["sensor_index"]
-    is_good = (slots["stamp"][sensors] & 0xFF == 0) & (rows["evidence"] != Evidence.BAD_QUALITY)
+    sensors, times_us = members["sensor_index"], rows["last_report_time_us"]
+    is_good = (table.slots["stamp"][sensors] & 0xFF == 0) & (rows["evidence"] != Evidence.BAD_QUALITY)
     is_good &= (rows["position"] == Position.OPEN) | (rows["position"] == Position.CLOSED)
-    fields = rows["last_report_time_us"], rows["evidence_age_us"], rows["position"] * is_good, rows["evidence"]
-    for sensor, sensor_id, time_us, age_us, position, evidence in zip(
-        *(item.tolist() for item in (sensors, system.sensors.id[sensors], *fields)), strict=True
+    intervals = table.intervals[table.layout.sensor_gateway[sensors]]
+    confirms = (intervals[..., 0] <= times_us[:, None]) & table.layout.is_on_change[sensors, None]
+    confirmed_us = np.maximum(times_us, np.minimum((intervals[..., 1] * confirms).max(axis=1), as_of_us))
+    fields = table.layout.system.sensors.id[sensors], times_us, confirmed_us, rows["position"] * is_good
+    for sensor, sensor_id, time_us, until_us, position, evidence in zip(
+        *(item.tolist() for item in (sensors, *fields, rows["evidence"])), strict=True
     ):
-        ends_us = [item.expires_at_us for item in index.list_suppressions(sensor) if item.created_at_us <= as_of_us]
-        yield StatusEvidence(sensor_id.decode(), time_us, age_us, position, evidence, max(ends_us, default=0))
+        suppressions = table.overrides.list_suppressions(sensor)
+        ends_us = [item.expires_at_us for item in suppressions if item.created_at_us <= as_of_us]
+        yield StatusEvidence(sensor_id.decode(), time_us, until_us, position, evidence, max(ends_us, default=0))

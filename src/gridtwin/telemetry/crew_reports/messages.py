@@ -20,6 +20,8 @@ class SummaryRequest(CancellableRequest, frozen=True):
     """The summary ends at a cut that contains this one."""
     is_past: bool = False
     """The summary ends exactly at `cut`."""
+    lists_times: bool = False
+    """Each span is one event time."""
 
 
 class ReadingSummary(msgspec.Struct, frozen=True, array_like=True):

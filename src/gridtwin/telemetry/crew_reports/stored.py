@@ -1,6 +1,5 @@
 """The states of an area's crew reports, as a version stores them."""
 
-import contextlib
 from collections.abc import Collection, Iterable
 
 import msgspec
@@ -8,7 +7,7 @@ import msgspec
 from gridtwin.errors import DataDeletedError
 from gridtwin.log.head.manifest import Manifest, PartRef, decode_record, encode_record
 from gridtwin.model.system import System
-from gridtwin.telemetry.crew_reports.core import ReportId, ReportState
+from gridtwin.telemetry.crew_reports.core import ReportId, ReportState, create_loss_marker
 from gridtwin.telemetry.crew_reports.watches import list_former_areas
 from gridtwin.versions.reader import VersionReader
 
@@ -36,8 +35,10 @@ async def read_states(
     areas = {item for key, area in breakers for item in (area, *list_former_areas(system, key))}
     states: list[ReportState] = []
     for record in await reader.read_areas(manifest, sorted(areas)):
-        with contextlib.suppress(DataDeletedError):  # The area's worker has then begun without states too.
+        try:
             while isinstance(record.checkpoint, PartRef):
                 record = next(item for item in await reader.read_part(record.checkpoint) if item.area == record.area)
             states += decode_states(record.crew_reports)
+        except DataDeletedError:
+            states.append(create_loss_marker(manifest.as_of_us))
     return {state.id: state for state in sorted(states, key=lambda state: state.as_of_us)}

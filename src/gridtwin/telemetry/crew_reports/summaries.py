@@ -60,6 +60,8 @@ class SummaryBuilder:
     def _merge_chunks(self) -> Int64Array:
         rows = np.concatenate(self._chunks)
         rows, gap_us = rows[np.lexsort(rows.T[2::-1])], MIN_GAP_US
+        if self._request.lists_times:
+            return rows[: _merge_rows(rows, 0)]
         while len(rows := rows[: _merge_rows(rows, gap_us)]) > MAX_SPANS_PER_GROUP * len(set(self._request.groups)):
             gap_us *= 4
         return rows

@@ -24,6 +24,7 @@ from gridtwin.telemetry.crew_reports.core import (
     ReportId,
     ReportState,
     Verdict,
+    create_loss_marker,
     create_state,
     get_report_id,
 )
@@ -94,6 +95,10 @@ class CrewReportTracker:
         self._areas.pop(area, None)
         if states := decode_states(data):
             self._areas[area] = {state.id: _Tracked(area, state) for state in states}
+
+    def mark_states_lost(self, area: int) -> None:
+        """Continue `area` although its states in the generation's base are lost for good."""
+        self.adopt_states(area, encode_states([create_loss_marker(self._base.as_of_us)] if self._base else []))
 
     def encode_area(self, area: int) -> bytes:
         return encode_states([item.state for item in self._areas.get(area, {}).values()])
@@ -189,7 +194,7 @@ class CrewReportTracker:
                 self._schedule_review(item)
 
     def _schedule_review(self, item: _Tracked) -> None:
-        """Live flows often confirm a withheld report within a few versions, before its review has cost a past state."""
+        """A live status often agrees within a few versions, before the review has cost a past state."""
         state, is_needed = item.state, bool(item.state.list_unreviewed(item.state.as_of_us))
         if item.review is None or item.review.done():
             if is_needed and state.is_covered and not state.is_disputed:
@@ -215,7 +220,8 @@ class CrewReportTracker:
         for report in frame.reports:
             if (item := previous.pop(report_id := get_report_id(report), None)) is None:
                 item = _Tracked(area, create_state(report))
-                item.state.is_orphan = self._may_have_moved(item)
+                item.state.apply_loss_markers((other.state for other in previous.values()), as_of_us)
+                item.state.is_orphan = not item.state.overruled_at_us and self._may_have_moved(item)
             item.report, items[report_id] = report, item
             if not (item.state.overruled_at_us or item.state.is_orphan):
                 item.state.add_frame(report, as_of_us)
@@ -247,6 +253,7 @@ class CrewReportTracker:
             stored = await self._read_moved_states(moved)
             for item, watch in zip(items, watches, strict=True):
                 if item in moved and item.report:
+                    item.state.apply_loss_markers(stored.values(), self._as_of_us)
                     item.state, item.watch = stored.get(item.state.id, item.state), watch
                     item.state.is_orphan = False
                     item.state.add_frame(item.report, self._as_of_us)
@@ -260,7 +267,7 @@ class CrewReportTracker:
                 await asyncio.sleep(RETRY_DELAY_S)
             except GridtwinError as error:
                 logger.warning("crew_report_states_lost", areas=[area for _, area in breakers], error=str(error))
-                break
+                return {(marker := create_loss_marker(self._base.as_of_us)).id: marker}
         return {}
 
     def _list_missing_shards(self, item: _Tracked, cuts: Mapping[int, bytes]) -> list[int]:

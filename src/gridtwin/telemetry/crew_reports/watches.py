@@ -24,6 +24,11 @@ class WatchedPoint(NamedTuple):
     """The ID of a status sensor, or the area whose frames have an analog one."""
 
 
+class Location(NamedTuple):
+    area: int
+    address: int
+
+
 class Watch(NamedTuple):
     points: dict[int, list[WatchedPoint]]
     """By shard, with the retired points: a moved gateway's former shard can have readings that the new one lacks."""
@@ -33,6 +38,10 @@ class Watch(NamedTuple):
     """Rows of the model."""
     analog_areas: set[int]
     """Of `analog_sensors`."""
+    analog_locations: dict[bytes, Location]
+    """Of `analog_sensors`, by sensor ID."""
+    former_locations: list[tuple[bytes, Location]]
+    """Those that `analog_sensors` had before a move. Their later readings count only once they are forwarded."""
 
 
 def create_watches(system: System, breakers: Sequence[int], shard_count: int) -> list[Watch]:
@@ -47,7 +56,7 @@ def create_watches(system: System, breakers: Sequence[int], shard_count: int) ->
     is_status, gateway_areas = sensors.kind[rows] == SensorKind.BREAKER, get_gateway_areas(system)
     watches = []
     for breaker, buses in zip(breakers, end_buses, strict=True):
-        watch = Watch(defaultdict(list), set(), [], set())
+        watch = Watch(defaultdict(list), set(), [], set(), {}, [])
         is_watched = np.where(is_status, system.sensor_target_index[rows] == breaker, np.isin(home_buses, buses))
         for row in rows[is_watched].tolist():
             gateway = int(sensors.gateway_index[row])
@@ -61,6 +70,7 @@ def create_watches(system: System, breakers: Sequence[int], shard_count: int) ->
             else:
                 watch.analog_sensors.append(row)
                 watch.analog_areas.add(area)
+                watch.analog_locations[sensors.id[row]] = Location(area, address)
             _add_point(watch, WatchedPoint(address, source), area, shard_count)
         _add_retired_points(watch, system, breaker, grid.buses.id[buses].tolist(), shard_count)
         watches.append(watch)
@@ -88,7 +98,10 @@ def _add_retired_points(watch: Watch, system: System, breaker: int, bus_ids: lis
         gateway_key = int(retired.gateway_key[row])
         address = gateway_key << WIRE_INDEX_BITS | int(retired.wire_index[row])
         point = WatchedPoint(address, retired.id[row].decode() if is_status[row] else NO_AREA)
-        _add_point(watch, point, int(keys.gateways.area[gateway_key]), shard_count)
+        _add_point(watch, point, area := int(keys.gateways.area[gateway_key]), shard_count)
+        current = watch.analog_locations.get(retired.id[row])
+        if current is not None and current.address >> WIRE_INDEX_BITS != gateway_key:
+            watch.former_locations.append((retired.id[row], Location(area, address)))
 
 
 def list_former_areas(system: System, breaker_key: int) -> set[int]:
