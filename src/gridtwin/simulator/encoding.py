@@ -3,7 +3,7 @@
 import numpy as np
 
 from gridtwin.arrays import IndexArray, Int64Array, RecordArray
-from gridtwin.jit import compile_kernel
+from gridtwin.jit import compile_leaf_kernel
 from gridtwin.protocol import batch
 from gridtwin.simulator.kernels import mix_bits
 from gridtwin.simulator.record import DigestTable
@@ -17,7 +17,7 @@ def describe_flush(readings: RecordArray) -> RecordArray:
     return flushes
 
 
-@compile_kernel
+@compile_leaf_kernel
 def write_bodies(
     flushes: RecordArray, readings: RecordArray, latest_base_us: Int64Array, body: RecordArray, times_us: Int64Array
 ) -> None:
@@ -42,7 +42,7 @@ def encode_flushes(
     return body.view(np.uint8).data, times_us
 
 
-@compile_kernel
+@compile_leaf_kernel
 def add_digests(
     flushes: RecordArray,
     readings: RecordArray,

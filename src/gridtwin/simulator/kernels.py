@@ -10,7 +10,8 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from gridtwin.arrays import FloatArray, IndexArray, Int64Array, RecordArray
-from gridtwin.jit import compile_kernel
+from gridtwin.intrinsics import prefetch_item
+from gridtwin.jit import compile_inline_kernel, compile_leaf_kernel
 from gridtwin.model.sensors import Position, Quality, SensorKind
 from gridtwin.simulator.tables import (
     CHATTER_INTERVAL_US,
@@ -78,7 +79,7 @@ class ScheduleTables(NamedTuple):
     max_delay: int
 
 
-@compile_kernel
+@compile_inline_kernel
 def mix_bits(bits: np.uint64) -> np.uint64:
     """Apply the SplitMix64 finalizer."""
     bits = (bits ^ (bits >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
@@ -86,19 +87,19 @@ def mix_bits(bits: np.uint64) -> np.uint64:
     return bits ^ (bits >> np.uint64(31))
 
 
-@compile_kernel
+@compile_inline_kernel
 def draw_bits(seed: int, stream: int, index: int, counter: int) -> int:
     """Return 53 random bits that depend only on the arguments."""
     key = mix_bits(np.uint64(seed * 8 + stream) * np.uint64(0x9E3779B97F4A7C15) + np.uint64(index))
     return int(np.int64(mix_bits(key + np.uint64(counter) * np.uint64(0x9E3779B97F4A7C15)) >> np.uint64(11)))
 
 
-@compile_kernel
+@compile_inline_kernel
 def draw_uniform(seed: int, stream: int, index: int, counter: int) -> float:
     return draw_bits(seed, stream, index, counter) * 2.0**-53
 
 
-@compile_kernel
+@compile_leaf_kernel
 def find_row(flow_times_us: Int64Array, length_us: int, time_us: int) -> tuple[int, int, int]:
     """Return the truth row at `time_us`, and the half-open time range in which it holds."""
     cycle_us = max(0, (time_us - 1) // length_us) * length_us
@@ -110,12 +111,12 @@ def find_row(flow_times_us: Int64Array, length_us: int, time_us: int) -> tuple[i
     return row, cycle_us + start_us, cycle_us + end_us
 
 
-@compile_kernel
+@compile_inline_kernel
 def is_active(period: Any, row: int) -> bool:
     return bool(period.start_row <= row < period.end_row)
 
 
-@compile_kernel
+@compile_leaf_kernel
 def compute_corrupt_value(truth: RecordArray, corruption: Any, row: int, time_us: int) -> float:
     """Return what a sensor with an active `corruption` reads, without noise."""
     source_row = corruption.start_row if corruption.is_frozen else row
@@ -125,7 +126,7 @@ def compute_corrupt_value(truth: RecordArray, corruption: Any, row: int, time_us
     return value
 
 
-@compile_kernel
+@compile_leaf_kernel
 def fill_values(signals: SignalTables, gateway: int, readings: RecordArray) -> None:
     """Compute each reading's value and quality from its sensor, its time and NOISY_FLAG."""
     truth, sensors, corruptions, drifts = signals.truth, signals.sensors, signals.corruptions, signals.drifts
@@ -138,8 +139,8 @@ def fill_values(signals: SignalTables, gateway: int, readings: RecordArray) -> N
         if not row_start_us <= time_us < row_end_us:
             row, row_start_us, row_end_us = find_row(flow_times_us, signals.length_us, time_us)
         sensor_index = first_sensor + reading.sensor
-        sensor = sensors[sensor_index]
-        value = float(truth[row, sensor.column])
+        sensor = sensors[np.uint64(sensor_index)]
+        value = float(truth[np.uint64(row), np.uint64(sensor.column)])
         sigma = float(sensor.sigma) * (signals.noise_factor if reading.flags & NOISY_FLAG else 1.0)
         reading.quality = 0
         is_rotating = sensor.drift_index >= 0 and is_active(drifts[sensor.drift_index], row)
@@ -157,7 +158,7 @@ def fill_values(signals: SignalTables, gateway: int, readings: RecordArray) -> N
             drift = drifts[sensor.drift_index]
             value += drift.deg_per_s * 1e-6 * (time_us % signals.length_us - flow_times_us[drift.start_row])
         noise_bits = draw_bits(signals.seed, _NOISE_STREAM, sensor_index, time_us)
-        value += sigma * quantiles[noise_bits & (NORMAL_QUANTILE_COUNT - 1)]
+        value += sigma * quantiles[np.uint64(noise_bits & (NORMAL_QUANTILE_COUNT - 1))]
         if math.isnan(value):  # A de-energized bus has no angle.
             value = 0.0
             reading.quality |= _INVALID_QUALITY
@@ -168,16 +169,16 @@ def fill_values(signals: SignalTables, gateway: int, readings: RecordArray) -> N
         reading.value = value
 
 
-@compile_kernel
+@compile_inline_kernel
 def append_identity(readings: RecordArray, count: int, sensor: int, time_us: int, flags: int) -> int:
     if count >= len(readings):
         raise IndexError("the reading buffer is full")
-    reading = readings[count]
+    reading = readings[np.uint64(count)]
     reading.sensor, reading.time_us, reading.flags = sensor, time_us, flags
     return count + 1
 
 
-@compile_kernel
+@compile_leaf_kernel
 def is_gateway_online(schedule: ScheduleTables, gateway: int, flush_index: int) -> bool:
     cycle_index = flush_index % schedule.flush_count
     periods = schedule.offline_flushes
@@ -187,13 +188,13 @@ def is_gateway_online(schedule: ScheduleTables, gateway: int, flush_index: int) 
     return flush_index >= 0
 
 
-@compile_kernel
+@compile_leaf_kernel
 def has_unset_clock(schedule: ScheduleTables, gateway: int, flush_index: int) -> bool:
     flushes = schedule.unset_clock_flushes
     return bool(flushes[gateway, 0] <= flush_index % schedule.flush_count < flushes[gateway, 1])
 
 
-@compile_kernel
+@compile_leaf_kernel
 def get_burst(seed: int, schedule: ScheduleTables, gateway: int, burst_index: int) -> tuple[int, int]:
     """Return the impairment kind of one of a gateway's bursts, and its delay (0 if nothing is sent later)."""
     if draw_uniform(seed, _BURST_STREAM, gateway, 2 * burst_index) >= schedule.burst_probability:
@@ -207,7 +208,7 @@ def get_burst(seed: int, schedule: ScheduleTables, gateway: int, burst_index: in
     return kind, shortest + (bits >> 16) % (longest - shortest + 1)
 
 
-@compile_kernel
+@compile_leaf_kernel
 def select_periodic(
     signals: SignalTables,
     schedule: ScheduleTables,
@@ -225,21 +226,24 @@ def select_periodic(
     front_position = flush_index * schedule.flush_interval_us // 1_000_000 % len(schedule.extra_counts)
     extra_count = schedule.extra_counts[front_position, gateway]
     slot_count = schedule.flush_interval_us // 2
+    report_interval = schedule.report_interval
+    truth_row = signals.truth[find_row(signals.flow_times_us, signals.length_us, start_us)[0]]
+    report_phase = (flush_index + first_sensor - 1) % report_interval
     for local_index in range(signals.gateway_sensor_start[gateway + 1] - first_sensor):
         sensor_index = first_sensor + local_index
-        if sensors[sensor_index].is_on_change:
-            continue
+        sensor = sensors[np.uint64(sensor_index)]
+        report_phase = report_phase + 1 if report_phase + 1 < report_interval else 0
         rounding = draw_uniform(seed, _COUNT_STREAM, sensor_index, flush_index)
-        sample_count = int(extra_count * sensors[sensor_index].share + rounding)
-        scan_interval = sensors[sensor_index].scan_interval
-        sample_count += (flush_index + sensor_index) % (scan_interval or schedule.report_interval) == 0
+        is_due = (flush_index + sensor_index) % sensor.scan_interval == 0 if sensor.scan_interval else report_phase == 0
+        sample_count = (int(extra_count * sensor.share + rounding) + is_due) * (not sensor.is_on_change)
         if sample_count == 0:
             continue
         sample_count = min(sample_count, slot_count)
         # The samples of an interval always enclose the sensor's fixed phase, which bounds the gap between reports.
-        phase = draw_bits(seed, _PHASE_STREAM, sensor_index, 0) % slot_count
+        phase = np.uint64(draw_bits(seed, _PHASE_STREAM, sensor_index, 0)) % np.uint64(slot_count)
+        prefetch_item(truth_row, np.uint64(sensor.column))
         for sample in range(sample_count):
-            time_us = start_us + 2 + 2 * ((sample * slot_count + phase) // sample_count)
+            time_us = start_us + 2 + 2 * np.int64((np.uint64(sample * slot_count) + phase) // np.uint64(sample_count))
             is_impaired = (
                 impairment != UNIMPAIRED
                 and draw_uniform(seed, _IMPAIRMENT_STREAM, sensor_index, time_us) < schedule.burst_intensity
@@ -255,7 +259,7 @@ def select_periodic(
     return count
 
 
-@compile_kernel
+@compile_leaf_kernel
 def select_exceptions(
     signals: SignalTables,
     gateway: int,
@@ -300,7 +304,7 @@ def select_exceptions(
             flush.end = append_identity(readings, flush.end, local_index, time_us, 0)
 
 
-@compile_kernel
+@compile_leaf_kernel
 def select_statuses(
     signals: SignalTables,
     gateway: int,
@@ -328,7 +332,7 @@ def select_statuses(
             flush.end = append_identity(readings, flush.end, local_index, end_us, 0)
 
 
-@compile_kernel
+@compile_leaf_kernel
 def select_interval(
     signals: SignalTables, schedule: ScheduleTables, gateway: int, flush_index: int, readings: RecordArray, flush: Any
 ) -> None:
@@ -362,7 +366,7 @@ def select_interval(
     flush.end = count
 
 
-@compile_kernel
+@compile_leaf_kernel
 def generate_flushes(
     signals: SignalTables,
     schedule: ScheduleTables,
@@ -394,7 +398,7 @@ def generate_flushes(
                 readings[index].flags |= UNSET_CLOCK_FLAG
 
 
-@compile_kernel
+@compile_leaf_kernel
 def generate_backlog_readings(
     signals: SignalTables, gateway: int, start_us: int, duration_us: int, readings: RecordArray
 ) -> None:
@@ -409,7 +413,7 @@ def generate_backlog_readings(
     fill_values(signals, gateway, readings)
 
 
-@compile_kernel
+@compile_leaf_kernel
 def keep_newest(
     first_sensors: IndexArray,
     flushes: RecordArray,
