@@ -28,7 +28,7 @@ HOOKS = {
         ("gridtwin.estimation.estimator:Estimator._exchange_topology", "loaded", None),
         ("gridtwin.estimation.boundary.merge_tree:MergeTreeSolver.solve", "condensed", "solved"),
     ],
-    "api": [("gridtwin.api.feed:VersionFeed._load", None, "served")],
+    "api": [(f"gridtwin.api.feed:VersionFeed.{name}", None, "served") for name in ("_publish", "_load")],
 }
 """For each role: a function, and the marks of its start and its end."""
 SEARCH_FUNCTION = "gridtwin.estimation.estimator:Estimator.advance_deferred_search"

@@ -54,6 +54,10 @@ class _Share:
         self.is_in_debt = False
         self.turn = asyncio.Lock()
 
+    @property
+    def must_wait(self) -> bool:
+        return self.is_in_debt or self.turn.locked()
+
     async def wait_for_turn(self) -> None:
         async with self.turn:
             while (wait_s := self.bucket.reserve_tokens(0)) > 0:
@@ -110,6 +114,19 @@ class CpuShares:
         """Await `run()`, delaying each of its steps while person `name` has used more CPU time than `limit`."""
         return await self._drive_coroutine(name, self._get_share(name, limit), run())
 
+    def call_in_share(self, name: str, limit: RateLimit, function: Callable[[], None]) -> bool:
+        """Call `function` at the expense of person `name`, and return True, unless it would have to wait."""
+        share = self._get_share(name, limit)
+        if share.must_wait:
+            return False
+        start_s = time.thread_time()
+        function()
+        self._charge_share(name, share, start_s)
+        return True
+
+    def _charge_share(self, name: str, share: _Share, start_s: float) -> None:
+        share.is_in_debt = self._is_contended(name) and share.bucket.reserve_tokens(time.thread_time() - start_s) > 0
+
     @types.coroutine
     def _drive_coroutine(
         self, name: str, share: _Share, coroutine: Coroutine[Any, Any, Result]
@@ -119,7 +136,7 @@ class CpuShares:
             error: BaseException | None = None
             try:
                 yield from awaited
-                if share.is_in_debt or share.turn.locked():
+                if share.must_wait:
                     yield from share.wait_for_turn().__await__()
             except BaseException as thrown:
                 error = thrown
@@ -130,8 +147,7 @@ class CpuShares:
                 result: Result = stop.value
                 return result
             finally:
-                cpu_s = time.thread_time() - start_s
-                share.is_in_debt = self._is_contended(name) and share.bucket.reserve_tokens(cpu_s) > 0
+                self._charge_share(name, share, start_s)
 
 
 CPU_SHARES_KEY = web.AppKey("cpu_shares", CpuShares)

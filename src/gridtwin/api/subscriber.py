@@ -9,9 +9,9 @@ from gridtwin.api.silence import summarize_silence
 from gridtwin.protocol.subscription import (
     FORMAT_VERSION,
     MAX_UNACKNOWLEDGED_UPDATES,
-    AreaEntry,
     UpdateHeader,
-    encode_update,
+    encode_entry,
+    encode_header,
 )
 
 
@@ -56,8 +56,11 @@ class Subscriber:
             self._unacknowledged_versions.popleft()
         self._record_request(request_id)
 
-    def create_update(self, snapshot: Snapshot) -> bytes | None:
-        """Return the message for `snapshot` and count it as sent, or None if it must not be sent now."""
+    def may_lack(self, snapshot: Snapshot) -> bool:
+        return bool(self.areas) and snapshot.manifest.version >= min(self._min_version, self._sent_version + 1)
+
+    def create_update(self, snapshot: Snapshot) -> list[bytes] | None:
+        """Return the pieces of the message for `snapshot` and count it as sent, or None if it must not be sent."""
         manifest = snapshot.manifest
         if self._history_id not in (None, manifest.history_id):
             # The update tells the client that the cluster was erased.
@@ -68,14 +71,12 @@ class Subscriber:
         self._sent_version = manifest.version
         self._min_version = manifest.version + 1
         self._unacknowledged_versions.append(manifest.version)
-        entries = []
-        has_frame = {}
-        for area in self.areas:
-            record = snapshot.records[area]
-            has_keyframe = self._keyframe_ids.get(area) == record.keyframe_id
-            self._keyframe_ids[area] = record.keyframe_id
-            entries.append(AreaEntry(area, b"" if has_keyframe else record.keyframe, record.delta))
-            has_frame[area] = record.has_frame
+        records, keyframe_ids = [snapshot.records[area] for area in self.areas], self._keyframe_ids
+        entries = [snapshot.entries[area] for area in self.areas]
+        for index, record in enumerate(records):
+            if keyframe_ids.get(record.area) != record.keyframe_id:
+                keyframe_ids[record.area] = record.keyframe_id
+                entries[index] = encode_entry(record.area, record.keyframe, record.delta)
         header = UpdateHeader(
             FORMAT_VERSION,
             manifest.model_hash,
@@ -83,11 +84,11 @@ class Subscriber:
             manifest.as_of_us,
             self._request_id,
             self._present_at_request_us - manifest.as_of_us,
-            self._currency.find_stale_areas(has_frame),
-            *summarize_silence([snapshot.records[area] for area in self.areas]),
+            self._currency.find_stale_areas({record.area: record.has_frame for record in records}),
+            *summarize_silence(records),
             history_id=manifest.history_id,
         )
-        return encode_update(header, entries)
+        return [encode_header(header), *entries]
 
     def _record_request(self, request_id: int) -> None:
         self._request_id = request_id

@@ -18,6 +18,7 @@ from gridtwin.errors import AuthenticationError, GridtwinError, InvalidInputErro
 from gridtwin.protocol.subscription import (
     CLOSE_INVALID_INPUT,
     CLOSE_UNAUTHENTICATED,
+    MAX_UNACKNOWLEDGED_UPDATES,
     SUBSCRIPTION_PATH,
     Acknowledge,
     ClientMessage,
@@ -34,6 +35,8 @@ TRIAL_DURATION_S = 0.5
 MAX_TRIAL_INTERVAL_S = 8.0
 """Trials become rarer while updates keep lagging. If every node is overloaded, each trial only adds to the load."""
 REQUEST_INTERVAL_S = 1.0
+ACKNOWLEDGEMENT_DELAY_S = 0.06
+"""An acknowledgement then delays no consumer, reaches the node after its other updates have left, and can cover two."""
 CONNECT_TIMEOUT_S = 3.0
 HEARTBEAT_INTERVAL_S = 10.0
 RECONNECT_DELAY_S = 0.25
@@ -57,6 +60,8 @@ class _Connection:
         self._request_id = 0
         self._request_times_s: OrderedDict[int, float] = OrderedDict()
         self._received_version = 0
+        self._unacknowledged_count = 0
+        self._acknowledgement: asyncio.Task[None] | None = None
         self._keyframes: dict[int, EncodedKeyframe] = {}
 
     async def activate(self, areas: list[int] | None, min_version: int, history_id: str | None) -> None:
@@ -67,7 +72,27 @@ class _Connection:
         self.is_active = False
         await self._send(Pause())
 
+    async def acknowledge_update(self) -> None:
+        """Acknowledge after ACKNOWLEDGEMENT_DELAY_S, or at once if the node's window is about to fill."""
+        self._unacknowledged_count += 1
+        if self._unacknowledged_count >= MAX_UNACKNOWLEDGED_UPDATES - 1:
+            await self.acknowledge()
+        elif self._acknowledgement is None:
+            self._acknowledgement = asyncio.create_task(self._acknowledge_later())
+
+    async def _acknowledge_later(self) -> None:
+        await asyncio.sleep(ACKNOWLEDGEMENT_DELAY_S)
+        self._acknowledgement = None
+        if self._unacknowledged_count:
+            await self.acknowledge()
+
+    async def close(self) -> None:
+        if self._acknowledgement is not None:
+            self._acknowledgement.cancel()
+        await self._socket.close()
+
     async def acknowledge(self) -> None:
+        self._unacknowledged_count = 0
         await self._send(Acknowledge(self._create_request_id(), self._received_version))
 
     def decode(self, message: bytes, fetched_hashes: Collection[str] = ()) -> Update:
@@ -238,11 +263,12 @@ class Subscription:
                     )
                 self._refused_since_s.pop(index, None)
                 self._transport.is_credential_known = True
+                connection = self._connections[index] = _Connection(socket)
                 try:
-                    await self._receive_updates(index, socket)
+                    await self._receive_updates(index, connection, socket)
                 finally:
                     self._connections.pop(index, None)
-                    await socket.close()
+                    await connection.close()
             except aiohttp.WSServerHandshakeError as error:
                 is_refused = error.status == 401
                 if error.status == 403:
@@ -276,8 +302,9 @@ class Subscription:
             return stale_areas < known_areas and not update.claim.is_expired()
         return update.version > self.latest.version and not (is_on_trial and stale_areas > known_areas)
 
-    async def _receive_updates(self, index: int, socket: aiohttp.ClientWebSocketResponse) -> None:
-        connection = self._connections[index] = _Connection(socket)
+    async def _receive_updates(
+        self, index: int, connection: _Connection, socket: aiohttp.ClientWebSocketResponse
+    ) -> None:
         # The first URL is preferred at the start, so that the order of URLs spreads clients over nodes.
         may_start = index == 0 or self.latest is not None
         if may_start and not any(other.is_active for other in self._connections.values()):
@@ -291,7 +318,7 @@ class Subscription:
                 if connection.is_active:
                     is_lagging = update.get_age_s() >= LAGGING_AGE_S or bool(update.claim.stale_areas)
                     await self._keep_connection(connection, is_lagging, read_monotonic_clock_s())
-            await connection.acknowledge()
+            await connection.acknowledge_update()
         if message.type is aiohttp.WSMsgType.CLOSE and message.data == CLOSE_UNAUTHENTICATED:
             raise AuthenticationError(message.extra or "the credential was revoked")
         if message.type is aiohttp.WSMsgType.CLOSE and message.data == CLOSE_INVALID_INPUT:

@@ -6,6 +6,7 @@ bytes, as `versions.codec` encoded them. A keyframe length of 0 selects the keyf
 carried for the area. Integers are little-endian.
 """
 
+import itertools
 import struct
 from collections.abc import Iterable
 from typing import Annotated, NamedTuple
@@ -95,12 +96,18 @@ _header_encoder = msgspec.json.Encoder()
 _header_decoder = msgspec.json.Decoder(UpdateHeader)
 
 
-def encode_update(header: UpdateHeader, entries: Iterable[AreaEntry]) -> bytes:
+def encode_header(header: UpdateHeader) -> bytes:
+    """Return the start of a message, which the results of `encode_entry` complete."""
     header_bytes = _header_encoder.encode(header)
-    parts: list[bytes | memoryview] = [_LENGTH.pack(len(header_bytes)), header_bytes]
-    for area, keyframe, delta in entries:
-        parts += (_ENTRY.pack(area, len(keyframe), len(delta)), keyframe, delta)
-    return b"".join(parts)
+    return _LENGTH.pack(len(header_bytes)) + header_bytes
+
+
+def encode_entry(area: int, keyframe: bytes | memoryview, delta: bytes | memoryview) -> bytes:
+    return b"".join((_ENTRY.pack(area, len(keyframe), len(delta)), keyframe, delta))
+
+
+def encode_update(header: UpdateHeader, entries: Iterable[AreaEntry]) -> bytes:
+    return b"".join((encode_header(header), *itertools.starmap(encode_entry, entries)))
 
 
 def decode_update(message: bytes) -> tuple[UpdateHeader, dict[int, bytes], dict[int, bytes]]:

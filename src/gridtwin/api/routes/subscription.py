@@ -43,10 +43,21 @@ _DATA_TYPES = (WSMsgType.TEXT, WSMsgType.BINARY)
 _CONTROL_TYPES = (WSMsgType.PING, WSMsgType.PONG)
 
 
+def _encode_frame_header(size_bytes: int) -> bytes:
+    """Return the start of a final, binary, unmasked frame (RFC 6455, section 5.2)."""
+    if size_bytes < 126:
+        return bytes((0x82, size_bytes))
+    return b"\x82\x7e" + size_bytes.to_bytes(2) if size_bytes < 2**16 else b"\x82\x7f" + size_bytes.to_bytes(8)
+
+
 class _Connection:
     def __init__(self, call: Call, socket: web.WebSocketResponse) -> None:
         self._services = call.services
         self._socket = socket
+        self._request = call.request
+        self._call_in_share = functools.partial(
+            call.request.app[CPU_SHARES_KEY].call_in_share, call.principal.name, limits.SOCKET_CPU
+        )
         self._subscriber = Subscriber(call.services.currency)
         self._may_send = asyncio.Event()
 
@@ -55,7 +66,7 @@ class _Connection:
         message_bucket = TokenBucket(limits.SOCKET_MESSAGES)
         ping_bucket = TokenBucket(limits.SOCKET_PINGS)
         change_bucket = TokenBucket(limits.SUBSCRIPTION_CHANGES)
-        feed, wake_sender = self._services.feed, self._may_send.set
+        feed = self._services.feed
         try:
             while (frame := await self._socket.receive()).type in _DATA_TYPES + _CONTROL_TYPES:
                 if frame.type in _CONTROL_TYPES:
@@ -74,15 +85,34 @@ class _Connection:
                     change_bucket.take_token()
                     areas = self._services.resolve_areas(message.areas)
                     self._subscriber.subscribe(message.request_id, areas, message.min_version, message.history_id)
-                    feed.add_listener(wake_sender)
+                    feed.add_listener(self._offer_update)
                 else:
                     self._subscriber.pause()
-                    feed.remove_listener(wake_sender)
-                wake_sender()
+                    feed.remove_listener(self._offer_update)
+                if self._subscriber.needs_head or (feed.snapshot and self._subscriber.may_lack(feed.snapshot)):
+                    self._may_send.set()
         finally:
-            feed.remove_listener(wake_sender)
+            feed.remove_listener(self._offer_update)
 
-    async def send_updates(self) -> None:
+    def _offer_update(self) -> None:
+        """Send a new version at once, or leave it to `send_delayed_updates` if anything must be awaited."""
+        must_wait = self._subscriber.needs_head or self._services.currency.has_overdue_watermark
+        if must_wait or not self._call_in_share(self._send_update):
+            self._may_send.set()
+
+    def _send_update(self) -> None:
+        """Nothing is added to a write buffer. The client's acknowledgement of its content causes another call."""
+        services, transport = self._services, self._request.transport
+        if transport is None or transport.is_closing() or self._socket.closed or transport.get_write_buffer_size():
+            return
+        if (snapshot := services.feed.snapshot) and (pieces := self._subscriber.create_update(snapshot)):
+            size_bytes = sum(map(len, pieces))
+            # aiohttp's `send_bytes` needs a task, and two system calls for a large message.
+            transport.write(b"".join((_encode_frame_header(size_bytes), *pieces)))
+            SENT_BYTES.inc(size_bytes)
+            UPDATE_AGE_SECONDS.observe((services.currency.get_present_us() - snapshot.manifest.as_of_us) / 1e6)
+
+    async def send_delayed_updates(self) -> None:
         services, subscriber = self._services, self._subscriber
         while True:
             await self._may_send.wait()
@@ -97,11 +127,7 @@ class _Connection:
                 # A shard that supplied a frame is healthy, so another node can confirm it if this one cannot.
                 records = services.feed.snapshot.records
                 await services.currency.wait_for_watermarks(a for a in subscriber.areas if records[a].has_frame)
-            snapshot = services.feed.snapshot
-            if snapshot is not None and (update := subscriber.create_update(snapshot)) is not None:
-                await self._socket.send_bytes(update)
-                SENT_BYTES.inc(len(update))
-                UPDATE_AGE_SECONDS.observe((services.currency.get_present_us() - snapshot.manifest.as_of_us) / 1e6)
+            self._send_update()
 
 
 def _check_socket_limits(services: Services, name: str) -> None:
@@ -117,7 +143,11 @@ async def _serve_socket(call: Call, socket: web.WebSocketResponse, revoked: asyn
     run_in_share = functools.partial(
         call.request.app[CPU_SHARES_KEY].run_in_share, call.principal.name, limits.SOCKET_CPU
     )
-    coroutines = (run_in_share(connection.receive_messages), run_in_share(connection.send_updates), revoked.wait())
+    coroutines = (
+        run_in_share(connection.receive_messages),
+        run_in_share(connection.send_delayed_updates),
+        revoked.wait(),
+    )
     tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
     try:
         for task in (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0]:
