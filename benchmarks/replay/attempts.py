@@ -110,11 +110,26 @@ def digest_attempt(states, checkpoints):
     return digest.hexdigest(), xxh3_64(b"".join(checkpoints[area] for area in sorted(checkpoints))).hexdigest()
 
 
+def collect_cells(states):
+    state = concatenate_states([states[area] for area in sorted(states)])
+    return np.concatenate([state.buses.ravel(), state.branches.ravel()])
+
+
+def compare_cells(cells, reference):
+    """For a change that rounds differently. Each array has a row for every tenth attempt."""
+    is_known = (cells["sigma"] > 0) & (reference["sigma"] > 0)
+    shifts = np.abs(cells["value"] - reference["value"])[is_known] / reference["sigma"][is_known]
+    ratios = cells["sigma"][is_known] / reference["sigma"][is_known]
+    print("shift in sigmas: p50/p99/p99.99", *np.percentile(shifts, [50, 99, 99.99]).round(6))
+    print("sigma ratio: p0.01/p1/p50/p99/p99.99", *np.percentile(ratios, [0.01, 1, 50, 99, 99.99]).round(4))
+    print("other labels:", np.count_nonzero(cells["label"] != reference["label"]), "of", cells.size)
+
+
 def replay_frames(options):
     system, start_us, attempts = pickle.loads(options.path.read_bytes())
     estimators = [Estimator(system) for _ in range(options.worker_count)]
     area_worker, profile = assign_areas(system.partition, options.worker_count), cProfile.Profile()
-    rows, digests, previous_us = [], [], attempts[0][0]
+    rows, digests, cells, previous_us = [], [], [], attempts[0][0]
     for as_of_us, frames in attempts[: options.attempt_count]:
         start_s = time.thread_time()
         for _ in range(round(IDLE_STEPS_PER_MS * (as_of_us - previous_us) / 1e3)):
@@ -126,6 +141,8 @@ def replay_frames(options):
         states, checkpoints, exchanges = run_attempt(estimators, area_worker, as_of_us, frames)
         profile.disable()
         digests.append(" ".join(digest_attempt(states, checkpoints)))
+        if len(digests) % 10 == 0:
+            cells.append(collect_cells(states))
         if as_of_us >= start_us:
             cpu_s = [exchange.cpu_s for exchange in exchanges]
             path_s = max(exchange.cpu_s + exchange.wait_s for exchange in exchanges)
@@ -136,6 +153,10 @@ def replay_frames(options):
     print("digest:", xxh3_64("".join(digests).encode()).hexdigest())
     if options.digests:
         options.digests.write_text("\n".join(digests) + "\n")
+    if options.save:
+        np.save(options.save, cells)
+    if options.compare:
+        compare_cells(np.array(cells), np.load(options.compare)[: len(cells)])
     if options.profile:
         print_profile(profile, len(rows) * options.worker_count, options.profile)
 
@@ -155,6 +176,8 @@ def parse_options():
     parser.add_argument("--attempt-count", type=int)
     parser.add_argument("--profile", type=int, default=0, help="the number of functions to list")
     parser.add_argument("--digests", type=Path, help="a file for each attempt's digests of states and checkpoints")
+    parser.add_argument("--save", type=Path, help="a .npy file for the values of every tenth attempt")
+    parser.add_argument("--compare", type=Path, help="a file from --save")
     return parser.parse_args(sys.argv[2:])
 
 

@@ -57,7 +57,8 @@ OFF_SCALE = 4  # A voltage of zero: evidence of de-energization, and no row of t
 PROBE_COUNT = 2
 CRITICAL_SIDE = 1 + PROBE_COUNT
 SIDE_COUNT = 2 + PROBE_COUNT
-"""Right-hand sides per solve: the Gauss-Newton step, random vectors of the null space, and critical sensors' errors."""
+"""Right-hand sides per solve: the Gauss-Newton step, random vectors of the null space, and critical sensors' errors.
+They are the four lanes of a vector in `solver.sparse`."""
 
 BUS_DTYPE = np.dtype(
     [
@@ -442,9 +443,10 @@ class Structure(Struct):
     column_start: IndexArray
     """Blocks of the lower triangle by column, the diagonal first."""
     block_row: IndexArray
-    update_start: IndexArray
-    updates: IndexArray
-    """For each row, its blocks left of the diagonal: (block, column)."""
+    targets: IndexArray
+    """For each block below an interior diagonal, the blocks of its products with itself and with those below it."""
+    pair_counts: FloatArray
+    """In float32: 1 for a pair on the diagonal, and 2 for one that stands for its transpose too."""
     jacobian: FloatArray
     factor: FloatArray
     covariance: FloatArray
@@ -453,3 +455,7 @@ class Structure(Struct):
     prescribed: FloatArray
     """The values of undetermined unknowns."""
     solution: FloatArray
+    scales: FloatArray
+    """For each variable, the largest gain entry that is cancelled in its pivot."""
+    unit: FloatArray
+    """Scratch for one column."""

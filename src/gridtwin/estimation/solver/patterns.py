@@ -16,8 +16,7 @@ from scipy.sparse import csr_array, eye_array
 from scipy.sparse.linalg import splu
 
 from gridtwin.arrays import FloatArray, IndexArray
-from gridtwin.estimation.compilation import compile_allocating
-from gridtwin.estimation.solver.structure import analyze_pattern
+from gridtwin.estimation.solver.structure import analyze_pattern, list_targets
 
 MAX_ENTRY_COUNT = 7
 """A smaller element gains nothing from a multiplier."""
@@ -48,23 +47,6 @@ class Pattern(NamedTuple):
     """For each block below the diagonal, the blocks of its products with itself and with those below it."""
     signs: FloatArray
     """For each column, -1 if it is a multiplier's, and otherwise 1."""
-
-
-@compile_allocating
-def _list_targets(column_start: IndexArray, block_row: IndexArray) -> tuple[IndexArray, IndexArray]:
-    target_start = np.zeros(len(block_row) + 1, np.int32)
-    for column in range(len(column_start) - 1):
-        target_start[column_start[column] + 1] = target_start[column_start[column]]
-        for block in range(column_start[column] + 1, column_start[column + 1]):
-            target_start[block + 1] = target_start[block] + column_start[column + 1] - block
-    targets = np.empty(target_start[-1], np.int32)
-    for block in range(len(block_row)):
-        target = column_start[block_row[block]]
-        for offset in range(target_start[block + 1] - target_start[block]):
-            while block_row[target] != block_row[block + offset]:
-                target += 1
-            targets[target_start[block] + offset] = target
-    return target_start, targets
 
 
 def create_pattern(entry_start: IndexArray, entry_slot: IndexArray, slot_count: int) -> Pattern:
@@ -100,7 +82,7 @@ def create_pattern(entry_start: IndexArray, entry_slot: IndexArray, slot_count: 
         np.searchsorted(variables[right], columns),
         np.column_stack([entries[left] + (left >= split_stop), entries[right], blocks, elements[right]]),
         *factor,
-        *_list_targets(factor[0], factor[1]),
+        *list_targets(factor[0], factor[1], variable_count),
     )
     signs = np.ones(variable_count)
     signs[order[slot_count:]] = -1.0

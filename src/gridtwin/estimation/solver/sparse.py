@@ -9,22 +9,31 @@ import math
 
 import numpy as np
 
-from gridtwin.arrays import FloatArray, RecordArray
+from gridtwin.arrays import FloatArray, IndexArray, RecordArray
 from gridtwin.estimation.compilation import (
-    compile_allocating,
     compile_allocating_helper,
     compile_entry,
     compile_helper,
     compile_inline,
     make_unsigned,
+    widen_integer,
 )
-from gridtwin.estimation.network.layout import CRITICAL_SIDE, PROBE_COUNT, SIDE_COUNT, Structure, Tables
+from gridtwin.estimation.network.layout import PROBE_COUNT, SIDE_COUNT, Structure, Tables
 from gridtwin.estimation.parameters import (
     MAX_REMOVED_LEVERAGE,
     MIN_EFFECT_SIGMAS,
     RANK_PIVOT_RATIO,
     REMOVED_WEIGHT_RATIO,
     ROUNDING_RATIO,
+)
+from gridtwin.estimation.solver.lanes import (
+    Lanes,
+    broadcast_value,
+    load_lanes,
+    pack_lanes,
+    shuffle_lanes,
+    store_lanes,
+    unpack_lanes,
 )
 
 
@@ -45,219 +54,232 @@ def compute_probe(pivot: float, scale: float, unknown: int, side: int) -> float:
     return amplitude * (math.copysign(0.5, uniform) + 2 * uniform)
 
 
+@compile_inline
+def _multiply_blocks(a: Lanes, b: Lanes) -> Lanes:
+    return shuffle_lanes(a, "0022") * shuffle_lanes(b, "0101") + shuffle_lanes(a, "1133") * shuffle_lanes(b, "2323")
+
+
+@compile_inline
+def _transpose_block(block: Lanes) -> Lanes:
+    return shuffle_lanes(block, "0213")
+
+
+@compile_inline
+def _subtract_product(target: Lanes, a: Lanes, b: Lanes) -> Lanes:
+    first = shuffle_lanes(a, "0022") * shuffle_lanes(b, "0101")
+    return target - first - shuffle_lanes(a, "1133") * shuffle_lanes(b, "2323")
+
+
+@compile_inline
+def _load_sides(sides: FloatArray, variable: int) -> tuple[Lanes, Lanes]:
+    """Return a variable's two unknowns, each in all right-hand sides."""
+    return load_lanes(sides, 2 * variable), load_lanes(sides, 2 * variable + 1)
+
+
+@compile_inline
+def _store_sides(sides: FloatArray, variable: int, first: Lanes, second: Lanes) -> None:
+    store_lanes(sides, 2 * variable, first)
+    store_lanes(sides, 2 * variable + 1, second)
+
+
+@compile_inline
+def _broadcast_block(blocks: FloatArray, index: int) -> tuple[Lanes, Lanes, Lanes, Lanes]:
+    row = blocks[np.uint64(index)]
+    return broadcast_value(row[0]), broadcast_value(row[1]), broadcast_value(row[2]), broadcast_value(row[3])
+
+
+@compile_inline
+def _get_item(indices: IndexArray, position: int) -> int:
+    """Spares the test for a negative position."""
+    return widen_integer(indices[np.uint64(position)])
+
+
 @compile_entry
 def assemble_gain(tables: Tables, structure: Structure) -> None:
     """Set `factor` to H' W H and the first right-hand side to H' W (z - h)."""
     rows, values = tables.rows, tables.values
     jacobian, gain, forward, pairs = structure.jacobian, structure.factor, structure.forward, structure.pairs
     entry_start, entry_variable, pair_start = structure.entry_start, structure.entry_variable, structure.pair_start
-    gain.fill(0.0)
-    forward.fill(0.0)
+    for block in range(len(gain)):
+        store_lanes(gain, block, broadcast_value(0.0))
+    for unknown in range(2 * len(forward)):
+        store_lanes(forward, unknown, broadcast_value(0.0))
     for element in range(structure.element_count):
-        w0, w1 = rows[2 * element].weight, rows[2 * element + 1].weight
+        first, second = rows[np.uint64(2 * element)], rows[np.uint64(2 * element + 1)]
+        w0, w1 = first.weight, second.weight
         if w0 == 0.0 and w1 == 0.0:
             continue
-        r0 = w0 * (rows[2 * element].measured - values[2 * element])
-        r1 = w1 * (rows[2 * element + 1].measured - values[2 * element + 1])
-        for entry in range(make_unsigned(entry_start[element]), make_unsigned(entry_start[element + 1])):
-            variable = make_unsigned(entry_variable[entry])
-            forward[variable, 0, 0] += jacobian[entry, 0] * r0 + jacobian[entry, 2] * r1
-            forward[variable, 1, 0] += jacobian[entry, 1] * r0 + jacobian[entry, 3] * r1
-        for pair in range(make_unsigned(pair_start[element]), make_unsigned(pair_start[element + 1])):
-            left, right, block = (
-                make_unsigned(pairs[pair, 0]),
-                make_unsigned(pairs[pair, 1]),
-                make_unsigned(pairs[pair, 2]),
+        r0 = w0 * (first.measured - values[np.uint64(2 * element)])
+        r1 = w1 * (second.measured - values[np.uint64(2 * element + 1)])
+        weights, mismatches = pack_lanes(w0, w0, w1, w1), pack_lanes(r0, r0, r1, r1)
+        for entry in range(_get_item(entry_start, element), _get_item(entry_start, element + 1)):
+            variable, products = (
+                make_unsigned(_get_item(entry_variable, entry)),
+                load_lanes(jacobian, entry) * mismatches,
             )
-            a0, a1, a2, a3 = (
-                w0 * jacobian[left, 0],
-                w0 * jacobian[left, 1],
-                w1 * jacobian[left, 2],
-                w1 * jacobian[left, 3],
-            )
-            b0, b1, b2, b3 = jacobian[right, 0], jacobian[right, 1], jacobian[right, 2], jacobian[right, 3]
-            gain[block, 0] += a0 * b0 + a2 * b2
-            gain[block, 1] += a0 * b1 + a2 * b3
-            gain[block, 2] += a1 * b0 + a3 * b2
-            gain[block, 3] += a1 * b1 + a3 * b3
+            y0, y1, _, _ = unpack_lanes(products + shuffle_lanes(products, "2301"))
+            forward[variable, 0, 0] += y0
+            forward[variable, 1, 0] += y1
+        for pair in range(
+            make_unsigned(_get_item(pair_start, element)), make_unsigned(_get_item(pair_start, element + 1))
+        ):
+            a, b = load_lanes(jacobian, pairs[pair, 0]) * weights, load_lanes(jacobian, pairs[pair, 1])
+            block = pairs[pair, 2]
+            store_lanes(gain, block, load_lanes(gain, block) + _multiply_blocks(_transpose_block(a), b))
 
 
-@compile_allocating
+@compile_helper
+def _prescribe_probes(structure: Structure, column: int, part: int, pivot: float, scale: float) -> None:
+    """Give an undetermined unknown its probe values, and move their products to the right-hand sides."""
+    factor, forward, block_row = structure.factor, structure.forward, structure.block_row
+    for side in range(1, 1 + PROBE_COUNT):
+        probe = compute_probe(pivot, scale, 2 * structure.variable_slot[column] + part, side)
+        structure.prescribed[column, part, side] = probe
+        for block in range(structure.column_start[column], structure.column_start[column + 1]):
+            forward[block_row[block], 0, side] -= factor[block, part] * probe
+            forward[block_row[block], 1, side] -= factor[block, 2 + part] * probe
+
+
+@compile_entry
 def factorize_gain(tables: Tables, structure: Structure, damping: float) -> float:
     """Eliminate the interior variables in place, with forward substitution, and return the boundary's entry scale.
 
     A diagonal block then holds T, the inverse of its Cholesky factor; boundary columns hold the Schur complement.
     A positive `damping` adds that multiple of each pivot threshold to the diagonal instead of detecting the rank.
     """
-    factor, forward, prescribed = structure.factor, structure.forward, structure.prescribed
-    column_start, block_row = structure.column_start, structure.block_row
-    update_start, updates = structure.update_start, structure.updates
-    variable_count = len(column_start) - 1
-    position = np.empty(variable_count, np.uint32)
-    # For each variable, the largest gain entry cancelled in its pivot, and the inverse of that pivot.
-    scales = np.empty((variable_count, 2))
-    boundary_scale = 0.0
-    prescribed.fill(0.0)
-    for column in range(variable_count):
-        diagonal, stop = make_unsigned(column_start[column]), make_unsigned(column_start[column + 1])
-        for block in range(diagonal, stop):
-            position[make_unsigned(block_row[block])] = block
-        scale = max(factor[diagonal, 0], factor[diagonal, 3])
-        for update in range(make_unsigned(update_start[column]), make_unsigned(update_start[column + 1])):
-            first, source = make_unsigned(updates[update, 0]), make_unsigned(updates[update, 1])
-            b0, b1, b2, b3 = factor[first, 0], factor[first, 1], factor[first, 2], factor[first, 3]
-            scale = max(scale, scales[source, 0] * min(scales[source, 1] * max(b0 * b0, b2 * b2), 1.0))
-            for side in range(SIDE_COUNT):
-                y0, y1 = forward[source, 0, side], forward[source, 1, side]
-                forward[column, 0, side] -= b0 * y0 + b1 * y1
-                forward[column, 1, side] -= b2 * y0 + b3 * y1
-            for block in range(first, make_unsigned(column_start[source + make_unsigned(1)])):
-                target = position[make_unsigned(block_row[block])]
-                a0, a1, a2, a3 = factor[block, 0], factor[block, 1], factor[block, 2], factor[block, 3]
-                factor[target, 0] -= a0 * b0 + a1 * b1
-                factor[target, 1] -= a0 * b2 + a1 * b3
-                factor[target, 2] -= a2 * b0 + a3 * b1
-                factor[target, 3] -= a2 * b2 + a3 * b3
-        if column >= structure.interior_count:
-            boundary_scale = max(boundary_scale, scale)
-            continue
-
-        threshold = tables.min_pivots[structure.variable_slot[column]]
+    factor, forward, scales = structure.factor, structure.forward, structure.scales
+    column_start, block_row, targets = structure.column_start, structure.block_row, structure.targets
+    for column in range(len(scales)):
+        diagonal = make_unsigned(column_start[column])
+        scales[column] = max(factor[diagonal, 0], factor[diagonal, 3])
+        _store_sides(structure.prescribed, column, broadcast_value(0.0), broadcast_value(0.0))
+    cursor = 0
+    for column in range(structure.interior_count):
+        diagonal, stop, scale = _get_item(column_start, column), _get_item(column_start, column + 1), scales[column]
+        threshold = tables.min_pivots[make_unsigned(structure.variable_slot[column])]
         shift = damping * threshold
         threshold = max(RANK_PIVOT_RATIO * threshold if damping == 0.0 else 0.0, ROUNDING_RATIO * scale)
-        major = 0 if factor[diagonal, 0] >= factor[diagonal, 3] else 1
-        minor = 1 - major
-        major_pivot, coupling = factor[diagonal, 3 * major] + shift, factor[diagonal, 2]
-        minor_pivot = factor[diagonal, 3 * minor] + shift
+        d0, _, coupling, d3 = unpack_lanes(load_lanes(factor, diagonal))
+        major = 0 if d0 >= d3 else 1
+        major_pivot, minor_pivot = (d3 + shift, d0 + shift) if major else (d0 + shift, d3 + shift)
         major_inverse = multiplier = minor_inverse = 0.0
         if major_pivot > threshold:
             major_inverse, multiplier = 1 / math.sqrt(major_pivot), coupling / major_pivot
             minor_pivot -= multiplier * coupling
+        else:
+            _prescribe_probes(structure, column, major, major_pivot, scale)
         if minor_pivot > threshold:
             minor_inverse = 1 / math.sqrt(minor_pivot)
-        scales[column, 0], scales[column, 1] = scale, major_inverse * major_inverse
-        if major_inverse == 0.0 or minor_inverse == 0.0:
-            unknown = 2 * structure.variable_slot[column]
-            for side in range(1, 1 + PROBE_COUNT):
-                if major_inverse == 0.0:
-                    prescribed[column, major, side] = compute_probe(major_pivot, scale, unknown + major, side)
-                if minor_inverse == 0.0:
-                    prescribed[column, minor, side] = compute_probe(minor_pivot, scale, unknown + minor, side)
-                p0, p1 = prescribed[column, 0, side], prescribed[column, 1, side]
-                for block in range(diagonal, stop):
-                    forward[block_row[block], 0, side] -= factor[block, 0] * p0 + factor[block, 1] * p1
-                    forward[block_row[block], 1, side] -= factor[block, 2] * p0 + factor[block, 3] * p1
-        factor[diagonal, major], factor[diagonal, minor] = major_inverse, 0.0
-        factor[diagonal, 2 + major], factor[diagonal, 2 + minor] = -multiplier * minor_inverse, minor_inverse
-        t0, t1, t2, t3 = factor[diagonal, 0], factor[diagonal, 1], factor[diagonal, 2], factor[diagonal, 3]
-        for side in range(SIDE_COUNT):
-            y0, y1 = forward[column, 0, side], forward[column, 1, side]
-            forward[column, 0, side], forward[column, 1, side] = t0 * y0 + t1 * y1, t2 * y0 + t3 * y1
-        for block in range(diagonal + make_unsigned(1), stop):
-            a0, a1, a2, a3 = factor[block, 0], factor[block, 1], factor[block, 2], factor[block, 3]
-            factor[block, 0], factor[block, 1] = a0 * t0 + a1 * t1, a0 * t2 + a1 * t3
-            factor[block, 2], factor[block, 3] = a2 * t0 + a3 * t1, a2 * t2 + a3 * t3
+        else:
+            _prescribe_probes(structure, column, 1 - major, minor_pivot, scale)
+        inverse = pack_lanes(major_inverse, 0.0, -multiplier * minor_inverse, minor_inverse)
+        inverse = shuffle_lanes(inverse, "1032") if major else inverse
+        store_lanes(factor, diagonal, inverse)
+        (t0, t1, t2, t3), (y0, y1) = _broadcast_block(factor, diagonal), _load_sides(forward, column)
+        y0, y1 = t0 * y0 + t1 * y1, t2 * y0 + t3 * y1
+        _store_sides(forward, column, y0, y1)
+        for block in range(diagonal + 1, stop):
+            store_lanes(factor, block, _multiply_blocks(load_lanes(factor, block), _transpose_block(inverse)))
+        for block in range(diagonal + 1, stop):
+            row = _get_item(block_row, block)
+            (b0, b1, b2, b3), (x0, x1) = _broadcast_block(factor, block), _load_sides(forward, row)
+            _store_sides(forward, row, x0 - b0 * y0 - b1 * y1, x1 - b2 * y0 - b3 * y1)
+            square = max(factor[np.uint64(block), 0] ** 2, factor[np.uint64(block), 2] ** 2)
+            cancelled = scale * min(major_inverse * major_inverse * square, 1.0)
+            scales[np.uint64(row)] = max(scales[np.uint64(row)], cancelled)
+            transposed, shift_index = _transpose_block(load_lanes(factor, block)), cursor - block
+            for other in range(block, stop):
+                target = _get_item(targets, shift_index + other)
+                difference = _subtract_product(load_lanes(factor, target), load_lanes(factor, other), transposed)
+                store_lanes(factor, target, difference)
+            cursor += stop - block
+    boundary_scale = 0.0
+    for column in range(structure.interior_count, len(scales)):
+        boundary_scale = max(boundary_scale, scales[column])
     return boundary_scale
 
 
 @compile_entry
 def substitute_backward(structure: Structure) -> None:
     """Complete `solution`, whose boundary variables are given."""
-    factor, forward, solution = structure.factor, structure.forward, structure.solution
-    column_start, block_row, prescribed = structure.column_start, structure.block_row, structure.prescribed
+    factor, solution, column_start = structure.factor, structure.solution, structure.column_start
     for column in range(structure.interior_count - 1, -1, -1):
-        diagonal = make_unsigned(column_start[column])
-        for side in range(SIDE_COUNT):
-            y0, y1 = forward[column, 0, side], forward[column, 1, side]
-            for block in range(diagonal + make_unsigned(1), make_unsigned(column_start[column + 1])):
-                row = make_unsigned(block_row[block])
-                x0, x1 = solution[row, 0, side], solution[row, 1, side]
-                y0 -= factor[block, 0] * x0 + factor[block, 2] * x1
-                y1 -= factor[block, 1] * x0 + factor[block, 3] * x1
-            solution[column, 0, side] = (
-                factor[diagonal, 0] * y0 + factor[diagonal, 2] * y1 + prescribed[column, 0, side]
-            )
-            solution[column, 1, side] = (
-                factor[diagonal, 1] * y0 + factor[diagonal, 3] * y1 + prescribed[column, 1, side]
-            )
+        diagonal, (y0, y1) = _get_item(column_start, column), _load_sides(structure.forward, column)
+        for block in range(_get_item(column_start, column + 1) - 1, diagonal, -1):
+            a0, a1, a2, a3 = _broadcast_block(factor, block)
+            x0, x1 = _load_sides(solution, _get_item(structure.block_row, block))
+            y0, y1 = y0 - (a0 * x0 + a2 * x1), y1 - (a1 * x0 + a3 * x1)
+        (t0, t1, t2, t3), (p0, p1) = _broadcast_block(factor, diagonal), _load_sides(structure.prescribed, column)
+        _store_sides(solution, column, p0 + t0 * y0 + t2 * y1, p1 + t1 * y0 + t3 * y1)
 
 
-@compile_allocating
-def compute_variances(tables: Tables, structure: Structure, is_global: bool) -> None:
-    """Complete `covariance` on the factor's pattern (Takahashi), from its boundary block; set each row's variance."""
-    factor, covariance = structure.factor, structure.covariance
-    column_start, block_row = structure.column_start, structure.block_row
-    unit = np.empty((len(column_start), 4))
-    one = make_unsigned(1)
+@compile_inline
+def _fold_transposed_product(upper: Lanes, lower: Lanes) -> Lanes:
+    """Return A' B from the products of B with the lanes "0022" and with the lanes "1133" of A, or from their sums."""
+    p0, p1, _, _ = unpack_lanes(upper + shuffle_lanes(upper, "2301"))
+    _, _, p2, p3 = unpack_lanes(lower + shuffle_lanes(lower, "2301"))
+    return pack_lanes(p0, p1, p2, p3)
+
+
+@compile_inline
+def _invert_on_pattern(structure: Structure) -> None:
+    """Complete `covariance` from its boundary block (Takahashi)."""
+    factor, covariance, unit = structure.factor, structure.covariance, structure.unit
+    column_start, targets, zero = structure.column_start, structure.targets, broadcast_value(0.0)
+    column_cursor = len(targets)
     for column in range(structure.interior_count - 1, -1, -1):
-        diagonal, stop = make_unsigned(column_start[column]), make_unsigned(column_start[column + 1])
-        t0, t1, t2, t3 = factor[diagonal, 0], factor[diagonal, 1], factor[diagonal, 2], factor[diagonal, 3]
-        for block in range(diagonal + one, stop):
-            a0, a1, a2, a3 = factor[block, 0], factor[block, 1], factor[block, 2], factor[block, 3]
-            offset = block - diagonal
-            unit[offset, 0], unit[offset, 1] = a0 * t0 + a1 * t2, a0 * t1 + a1 * t3
-            unit[offset, 2], unit[offset, 3] = a2 * t0 + a3 * t2, a2 * t1 + a3 * t3
-            covariance[block, 0] = covariance[block, 1] = covariance[block, 2] = covariance[block, 3] = 0.0
-        d0, d1, d3 = t0 * t0 + t2 * t2, t0 * t1 + t2 * t3, t1 * t1 + t3 * t3
-        for block in range(diagonal + one, stop):
-            row, offset = make_unsigned(block_row[block]), block - diagonal
-            u0, u1, u2, u3 = unit[offset, 0], unit[offset, 1], unit[offset, 2], unit[offset, 3]
-            source = row_diagonal = make_unsigned(column_start[row])
-            z0, z1, z3 = covariance[source, 0], covariance[source, 1], covariance[source, 3]
-            s0, s1 = covariance[block, 0] - z0 * u0 - z1 * u2, covariance[block, 1] - z0 * u1 - z1 * u3
-            s2, s3 = covariance[block, 2] - z1 * u0 - z3 * u2, covariance[block, 3] - z1 * u1 - z3 * u3
-            is_dense = row >= structure.interior_count
-            for other in range(block + one, stop):
-                if is_dense:
-                    source = make_unsigned(row_diagonal + make_unsigned(block_row[other]) - row)
-                else:
-                    source = make_unsigned(source + one)
-                    while block_row[source] != block_row[other]:
-                        source = make_unsigned(source + one)
-                z0, z1, z2, z3 = (
-                    covariance[source, 0],
-                    covariance[source, 1],
-                    covariance[source, 2],
-                    covariance[source, 3],
+        diagonal, stop = _get_item(column_start, column), _get_item(column_start, column + 1)
+        inverse = load_lanes(factor, diagonal)
+        for block in range(diagonal + 1, stop):
+            store_lanes(unit, block - diagonal, _multiply_blocks(load_lanes(factor, block), inverse))
+            store_lanes(covariance, block, zero)
+        column_cursor -= (stop - diagonal) * (stop - diagonal - 1) >> 1
+        cursor, own = column_cursor, _multiply_blocks(_transpose_block(inverse), inverse)
+        for block in range(diagonal + 1, stop):
+            multiplier, row_variance = (
+                load_lanes(unit, block - diagonal),
+                load_lanes(covariance, _get_item(targets, cursor)),
+            )
+            upper, lower = (
+                shuffle_lanes(row_variance, "0022") * multiplier,
+                shuffle_lanes(row_variance, "1133") * multiplier,
+            )
+            shift = cursor - block
+            for other in range(block + 1, stop):
+                known, other_multiplier = (
+                    load_lanes(covariance, _get_item(targets, shift + other)),
+                    load_lanes(unit, other - diagonal),
                 )
-                covariance[other, 0] -= z0 * u0 + z1 * u2
-                covariance[other, 1] -= z0 * u1 + z1 * u3
-                covariance[other, 2] -= z2 * u0 + z3 * u2
-                covariance[other, 3] -= z2 * u1 + z3 * u3
-                offset = other - diagonal
-                v0, v1, v2, v3 = unit[offset, 0], unit[offset, 1], unit[offset, 2], unit[offset, 3]
-                s0 -= z0 * v0 + z2 * v2
-                s1 -= z0 * v1 + z2 * v3
-                s2 -= z1 * v0 + z3 * v2
-                s3 -= z1 * v1 + z3 * v3
-            covariance[block, 0], covariance[block, 1], covariance[block, 2], covariance[block, 3] = s0, s1, s2, s3
-            d0 -= u0 * s0 + u2 * s2
-            d1 -= u0 * s1 + u2 * s3
-            d3 -= u1 * s1 + u3 * s3
-        covariance[diagonal, 0], covariance[diagonal, 3] = d0, d3
-        covariance[diagonal, 1] = covariance[diagonal, 2] = d1
+                store_lanes(covariance, other, _subtract_product(load_lanes(covariance, other), known, multiplier))
+                upper += shuffle_lanes(known, "0022") * other_multiplier
+                lower += shuffle_lanes(known, "1133") * other_multiplier
+            result = load_lanes(covariance, block) - _fold_transposed_product(upper, lower)
+            store_lanes(covariance, block, result)
+            own -= _multiply_blocks(_transpose_block(multiplier), result)
+            cursor += stop - block
+        store_lanes(covariance, diagonal, shuffle_lanes(own, "0113"))
 
+
+@compile_entry
+def compute_variances(tables: Tables, structure: Structure, is_global: bool) -> None:
+    """Complete `covariance` on the factor's pattern, from its boundary block, and set each row's variance."""
+    _invert_on_pattern(structure)
     rows, jacobian, pairs, pair_start = tables.rows, structure.jacobian, structure.pairs, structure.pair_start
-    entry_variable = structure.entry_variable
     for element in range(structure.element_count):
-        first = second = 0.0
-        for pair in range(make_unsigned(pair_start[element]), make_unsigned(pair_start[element + 1])):
-            left, right, block = (
-                make_unsigned(pairs[pair, 0]),
-                make_unsigned(pairs[pair, 1]),
-                make_unsigned(pairs[pair, 2]),
+        sums = broadcast_value(0.0)
+        for pair in range(
+            make_unsigned(_get_item(pair_start, element)), make_unsigned(_get_item(pair_start, element + 1))
+        ):
+            product = _multiply_blocks(
+                load_lanes(jacobian, pairs[pair, 0]), load_lanes(structure.covariance, pairs[pair, 2])
             )
-            count = 1.0 if entry_variable[left] == entry_variable[right] else 2.0
-            z0, z1, z2, z3 = covariance[block, 0], covariance[block, 1], covariance[block, 2], covariance[block, 3]
-            b0, b1, b2, b3 = jacobian[right, 0], jacobian[right, 1], jacobian[right, 2], jacobian[right, 3]
-            first += count * (jacobian[left, 0] * (z0 * b0 + z1 * b1) + jacobian[left, 1] * (z2 * b0 + z3 * b1))
-            second += count * (jacobian[left, 2] * (z0 * b2 + z1 * b3) + jacobian[left, 3] * (z2 * b2 + z3 * b3))
-        # The merge tree can amplify rounding errors until a variance is negative. The error then bounds the variance.
-        if is_global:
-            first, second = abs(first), abs(second)
-        rows[2 * element].variance, rows[2 * element + 1].variance = max(first, 0.0), max(second, 0.0)
-        for index in range(2 * element, 2 * element + 2 * is_global):
-            tables.variance_basis[index, 0], tables.variance_basis[index, 1] = rows[index].weight, rows[index].variance
+            sums += product * (load_lanes(jacobian, pairs[pair, 1]) * broadcast_value(structure.pair_counts[pair]))
+        first, _, second, _ = unpack_lanes(sums + shuffle_lanes(sums, "1032"))
+        for index, variance in ((np.uint64(2 * element), first), (np.uint64(2 * element + 1), second)):
+            # The merge tree can amplify rounding errors until a variance is negative. The error then bounds it.
+            rows[index].variance = abs(variance) if is_global else max(variance, 0.0)
+            if is_global:
+                tables.variance_basis[index, 0], tables.variance_basis[index, 1] = rows[index].weight, abs(variance)
 
 
 @compile_entry
@@ -280,31 +302,26 @@ def is_effect_significant(row: RecordArray, effect: float) -> bool:
     return bool(effect * effect > MIN_EFFECT_SIGMAS**2 * row["variance"] + 1e-18)
 
 
+@compile_inline
+def _project_row(tables: Tables, index: int, changes: Lanes) -> None:
+    row, (step, first_probe, second_probe, effect) = tables.rows[np.uint64(index)], unpack_lanes(changes)
+    tables.is_critical[np.uint64(index)] = is_effect_significant(row, effect)
+    row.residual = row.measured - tables.values[np.uint64(index)] - step
+    row.excess = 0.5 * (first_probe * first_probe + second_probe * second_probe)
+
+
 @compile_entry
 def project_solution(tables: Tables, structure: Structure) -> None:
     """Set each row's `residual` after the step, its `excess` from the probes, and `is_critical`."""
-    rows, values, jacobian, solution = tables.rows, tables.values, structure.jacobian, structure.solution
-    entry_start, entry_variable = structure.entry_start, structure.entry_variable
+    entry_start = structure.entry_start
     for element in range(structure.element_count):
-        step0 = step1 = first0 = first1 = second0 = second1 = effect0 = effect1 = 0.0
-        for entry in range(make_unsigned(entry_start[element]), make_unsigned(entry_start[element + 1])):
-            variable = make_unsigned(entry_variable[entry])
-            j0, j1, j2, j3 = jacobian[entry, 0], jacobian[entry, 1], jacobian[entry, 2], jacobian[entry, 3]
-            step0 += j0 * solution[variable, 0, 0] + j1 * solution[variable, 1, 0]
-            step1 += j2 * solution[variable, 0, 0] + j3 * solution[variable, 1, 0]
-            first0 += j0 * solution[variable, 0, 1] + j1 * solution[variable, 1, 1]
-            first1 += j2 * solution[variable, 0, 1] + j3 * solution[variable, 1, 1]
-            second0 += j0 * solution[variable, 0, 2] + j1 * solution[variable, 1, 2]
-            second1 += j2 * solution[variable, 0, 2] + j3 * solution[variable, 1, 2]
-            effect0 += j0 * solution[variable, 0, CRITICAL_SIDE] + j1 * solution[variable, 1, CRITICAL_SIDE]
-            effect1 += j2 * solution[variable, 0, CRITICAL_SIDE] + j3 * solution[variable, 1, CRITICAL_SIDE]
-        row, next_row = rows[2 * element], rows[2 * element + 1]
-        tables.is_critical[2 * element] = is_effect_significant(row, effect0)
-        tables.is_critical[2 * element + 1] = is_effect_significant(next_row, effect1)
-        row.residual = row.measured - values[2 * element] - step0
-        next_row.residual = next_row.measured - values[2 * element + 1] - step1
-        row.excess = 0.5 * (first0 * first0 + second0 * second0)
-        next_row.excess = 0.5 * (first1 * first1 + second1 * second1)
+        first = second = broadcast_value(0.0)
+        for entry in range(_get_item(entry_start, element), _get_item(entry_start, element + 1)):
+            j0, j1, j2, j3 = _broadcast_block(structure.jacobian, entry)
+            x0, x1 = _load_sides(structure.solution, _get_item(structure.entry_variable, entry))
+            first, second = first + j0 * x0 + j1 * x1, second + j2 * x0 + j3 * x1
+        _project_row(tables, 2 * element, first)
+        _project_row(tables, 2 * element + 1, second)
 
 
 @compile_allocating_helper
@@ -364,18 +381,24 @@ def export_boundary(structure: Structure, offsets: FloatArray, scale: float, inf
         for unknown in range(size):
             information[side * size + unknown] = forward[first + unknown // 2, unknown % 2, side]
     cursor = SIDE_COUNT * size
-    for unknown in range(size):
-        column, part = unknown // 2, unknown % 2
-        shift = column_start[first + column] - column
-        offset, total = offsets[column, part], 0.0
-        for other in range(unknown, size):
-            value = factor[shift + (other >> 1), 2 * (other & 1) + part]
-            information[cursor] = value
-            cursor += 1
-            total += value * offsets[other >> 1, other & 1]
-            if other > unknown:
-                information[other] += value * offset
-        information[unknown] += total
+    for column in range(count):
+        diagonal, length = widen_integer(column_start[first + column]), count - column
+        upper, lower = information[cursor : cursor + 2 * length], information[cursor + 2 * length - 1 :]
+        sides, (x0, x1) = information[2 * column : size], (offsets[column, 0], offsets[column, 1])
+        blocks, others = factor[diagonal : diagonal + length], offsets[column:]
+        d0, _, d2, d3 = unpack_lanes(load_lanes(blocks, 0))
+        y0, y1 = d0 * x0 + d2 * x1, d2 * x0 + d3 * x1
+        upper[0], upper[1], lower[1] = d0, d2, d3
+        for row in range(1, length):
+            a0, a1, a2, a3 = blocks[row, 0], blocks[row, 1], blocks[row, 2], blocks[row, 3]
+            even, odd = np.uint64(2 * row), np.uint64(2 * row + 1)
+            upper[even], upper[odd], lower[even], lower[odd] = a0, a2, a1, a3
+            y0, y1 = y0 + (a0 * others[row, 0] + a2 * others[row, 1]), y1 + (a1 * others[row, 0] + a3 * others[row, 1])
+            sides[even] += a0 * x0 + a1 * x1
+            sides[odd] += a2 * x0 + a3 * x1
+        sides[0] += y0
+        sides[1] += y1
+        cursor += 4 * length - 1
     information[cursor] = scale
     total = scale
     for unknown in range(SIDE_COUNT * size):
@@ -394,9 +417,11 @@ def import_boundary(structure: Structure, offsets: FloatArray, result: FloatArra
         for side in range(SIDE_COUNT):
             solution[first + column, part, side] = result[side * size + unknown]
         solution[first + column, part, 0] -= offsets[column, part]
-        if has_covariance:
-            shift = column_start[first + column] - column
-            for other in range(unknown, size):
-                covariance[shift + (other >> 1), 2 * (other & 1) + part] = result[cursor]
-                cursor += 1
-            covariance[shift + column, 1] = covariance[shift + column, 2]
+    for column in range(len(offsets) if has_covariance else 0):
+        diagonal, length = widen_integer(column_start[first + column]), len(offsets) - column
+        upper, lower = result[cursor : cursor + 2 * length], result[cursor + 2 * length - 1 :]
+        store_lanes(covariance, diagonal, pack_lanes(upper[0], upper[1], upper[1], lower[1]))
+        for row in range(1, length):
+            even, odd = np.uint64(2 * row), np.uint64(2 * row + 1)
+            store_lanes(covariance, diagonal + row, pack_lanes(upper[even], lower[even], upper[odd], lower[odd]))
+        cursor += 4 * length - 1

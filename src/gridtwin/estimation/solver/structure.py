@@ -1,10 +1,11 @@
 """Elimination order and symbolic factorization of an area's gain matrix."""
 
 import heapq
+import math
 
 import numpy as np
 
-from gridtwin.arrays import IndexArray
+from gridtwin.arrays import FloatArray, IndexArray
 from gridtwin.estimation.compilation import compile_allocating, compile_helper, widen_integer
 from gridtwin.estimation.network.layout import FLOW_NONE, FLOW_OWN, SIDE_COUNT, Structure, Tables
 
@@ -187,15 +188,55 @@ def analyze_pattern(
     return pair_start, pairs[:count].copy(), column_start, block_row, update_start, updates
 
 
+@compile_allocating
+def list_targets(column_start: IndexArray, block_row: IndexArray, column_count: int) -> tuple[IndexArray, IndexArray]:
+    """Return `Pattern.target_start` and `Pattern.targets` for the first `column_count` columns."""
+    target_start = np.zeros(column_start[column_count] + 1, np.int32)
+    for column in range(column_count):
+        target_start[column_start[column] + 1] = target_start[column_start[column]]
+        for block in range(column_start[column] + 1, column_start[column + 1]):
+            target_start[block + 1] = target_start[block] + column_start[column + 1] - block
+    targets = np.empty(target_start[-1], np.int32)
+    for block in range(column_start[column_count]):
+        target = column_start[block_row[block]]
+        for offset in range(target_start[block + 1] - target_start[block]):
+            while block_row[target] != block_row[block + offset]:
+                target += 1
+            targets[target_start[block] + offset] = target
+    return target_start, targets
+
+
+def _allocate_lanes(*shape: int) -> FloatArray:
+    """Return zeros of which no group of four straddles a cache line."""
+    buffer = np.zeros(math.prod(shape) + 3)
+    return buffer[-buffer.ctypes.data // 8 % 4 :][: math.prod(shape)].reshape(shape)
+
+
 def create_structure(tables: Tables, bus_order: IndexArray, boundary_count: int) -> Structure:
     """Analyze the gain matrix for `tables.flow_source`; the last `boundary_count` buses form a dense block."""
     variable_slot, entry_start, entry_variable = _list_entries(tables, bus_order)
     variable_count, interior_count = len(variable_slot), len(variable_slot) - boundary_count
-    pattern = analyze_pattern(entry_start, entry_variable, variable_count, interior_count)
-    block_shape, side_shape = (len(pattern[3]), 4), (variable_count, 2, SIDE_COUNT)
+    pair_start, pairs, column_start, block_row, *_ = analyze_pattern(
+        entry_start, entry_variable, variable_count, interior_count
+    )
     return Structure(
-        *(interior_count, len(entry_start) - 1, variable_slot, entry_start, entry_variable),
-        *pattern,
-        *(np.zeros((len(entry_variable), 4)), np.empty(block_shape), np.empty(block_shape)),
-        *(np.zeros(side_shape), np.zeros(side_shape), np.zeros(side_shape)),
+        interior_count=interior_count,
+        element_count=len(entry_start) - 1,
+        variable_slot=variable_slot,
+        entry_start=entry_start,
+        entry_variable=entry_variable,
+        pair_start=pair_start,
+        pairs=pairs,
+        column_start=column_start,
+        block_row=block_row,
+        targets=list_targets(column_start, block_row, interior_count)[1],
+        pair_counts=np.add(entry_variable[pairs[:, 0]] != entry_variable[pairs[:, 1]], 1, dtype=np.float32),
+        jacobian=_allocate_lanes(len(entry_variable), 4),
+        factor=_allocate_lanes(len(block_row), 4),
+        covariance=_allocate_lanes(len(block_row), 4),
+        forward=_allocate_lanes(variable_count, 2, SIDE_COUNT),
+        prescribed=_allocate_lanes(variable_count, 2, SIDE_COUNT),
+        solution=_allocate_lanes(variable_count, 2, SIDE_COUNT),
+        scales=np.zeros(variable_count),
+        unit=_allocate_lanes(variable_count + 1, 4),
     )
