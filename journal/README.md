@@ -131,6 +131,7 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [figures-of-0.2.0](figures-of-0.2.0.md) | The figures with which later notes compare |
 | [figures-of-0.4.0](figures-of-0.4.0.md) | The storm as published with 0.4.0, against 0.3.0 |
 | [roofline](roofline.md) | What each stage needs, and what it takes |
+| [where-the-time-goes](where-the-time-goes.md) | The storm by phase and by cause of delay, beside the limit, after each large change |
 | [attempt-latency](attempt-latency.md) | Shortening an attempt |
 | [searches-at-full-size](searches-at-full-size.md) | Searches at 38,000 buses; continued in idle-searches |
 | [idle-searches](idle-searches.md) | Searching only while a worker waits |

@@ -127,8 +127,10 @@ def trace_clients(path):
         steps = simulation.get_steps()[shown["step_index"]]
         first = updates[np.searchsorted(np.maximum.accumulate(updates["as_of_us"]), steps["event_time_us"])]
         columns = steps["flush_time_us"], first["as_of_us"], first["received_at_us"], shown["shown_at_us"]
+        is_later = shown["as_of_us"] > first["as_of_us"]
         samples = {
             "interval_us": [simulation.measurement_start_us, simulation.end_us],
+            "later_count": int(is_later.sum()),
             "steps": np.column_stack(columns).tolist(),
             "updates": updates[["as_of_us", "received_at_us"]].tolist(),
         }

@@ -90,7 +90,8 @@ class Trace:
         for low, high in ((40, 60), (90, 99), (99, 100)):
             print(f"p{low}-{high}", format_row(table[len(table) * low // 100 : len(table) * high // 100].mean(axis=0)))
         intervals = format_row(np.percentile(np.diff(self.versions) / 1e3, (50, 99)))
-        print(f"later {100 * np.mean(table[:, -1] > 1):.2f}%; interval p50 p99 {intervals}")
+        later_count = sum(client["later_count"] for client in self.clients)
+        print(f"later {100 * later_count / len(table):.2f}%; interval p50 p99 {intervals}")
 
     def print_phases(self):
         """Print medians over versions for the completion times, and means for the use of time and the tail's causes."""
