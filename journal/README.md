@@ -37,7 +37,8 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | Note | Subject |
 |---|---|
 | [version-protocol](version-protocol.md) | Sequencing and committing versions |
-| [as-of-lag](as-of-lag.md) | How far the as-of time trails the clock |
+| [as-of-lag](as-of-lag.md) | How far the as-of time trails the clock. Its controller was **replaced** by attempt-scheduling. |
+| [attempt-scheduling](attempt-scheduling.md) | Watermarks instead of a timer, and attempts that steps trigger |
 | [result-shard](result-shard.md) | Storing versions apart from readings |
 | [confirmations](confirmations.md) | Logging manifests and audit records before they are confirmed |
 | [metadata-store](metadata-store.md) | Hedged requests to etcd, and the embedded store |

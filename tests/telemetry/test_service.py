@@ -1,15 +1,18 @@
+import asyncio
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
 
 from gridtwin.errors import UnavailableError
+from gridtwin.log.entries import Entry
+from gridtwin.telemetry.columns import decode_columns, split_frames
 from gridtwin.telemetry.crew_reports.core import Cursor
 from gridtwin.telemetry.crew_reports.messages import SummaryRequest
-from gridtwin.telemetry.messages import FramesRequest
+from gridtwin.telemetry.messages import FramesRequest, ProgressRequest, ShardProgress
 from gridtwin.telemetry.service import FrameService
 from gridtwin.telemetry.table import TelemetryTable
-from tests.telemetry.support import NOW_US, create_system
+from tests.telemetry.support import GATEWAY_IDS, NOW_US, FrameView, create_payload, create_system
 
 
 def create_service(min_complete_age_s=0.0, notify_peer=lambda notice: None):
@@ -53,3 +56,38 @@ async def test_a_replica_that_may_lack_replayed_entries_gives_no_summary_for_a_c
     request = SummaryRequest([0], [1], 0, Cursor(None, 0), NOW_US)
     with pytest.raises(UnavailableError, match="may lack entries"):
         await service._summaries.summarize_readings(request)
+
+
+def add_flushes(service, until_s, readings=()):
+    for gateway_id in GATEWAY_IDS:
+        payload = create_payload(gateway_id, readings if gateway_id == "gw-a" else (), (until_s - 0.1, until_s))
+        service._add_entry(Entry(0, 0, 0, 0, payload))
+
+
+async def test_frames_wait_for_the_flushes_that_contain_their_as_of_time():
+    service = create_service()
+    add_flushes(service, -0.03)
+    response = asyncio.ensure_future(service._handle_frames(FramesRequest([0, 1], NOW_US - 10_000, [], "", 60.0)))
+    await asyncio.sleep(0.03)
+    assert not response.done()
+    add_flushes(service, 0.0, [("v", -0.02, 1.5)])
+    frames = split_frames([0, 1], decode_columns((await response).columns, {}))
+    assert FrameView(frames).get_quantity("v")["value"] == 1.5
+
+
+async def test_frames_are_built_without_flushes_that_do_not_arrive_in_time():
+    service = create_service()
+    add_flushes(service, -0.03)
+    response = await service._handle_frames(FramesRequest([0, 1], NOW_US - 10_000, [], "", 0.01))
+    assert set(decode_columns(response.columns, {}).gateway_age_us) == {20_000}
+
+
+async def test_each_step_is_reported_once_and_only_to_the_leader():
+    service = create_service()
+    add_flushes(service, -0.2, [("v", -0.25, 1.0)])
+    assert service._get_progress(ProgressRequest(True)).step_times_us[-1] == NOW_US
+    add_flushes(service, -0.1, [("v", -0.15, 1.0)])
+    add_flushes(service, -0.02, [("v", -0.05, 0.0)])
+    assert service._get_progress(ProgressRequest(False)) == ShardProgress(NOW_US - 20_000, [])
+    assert service._get_progress(ProgressRequest(True)).step_times_us == [NOW_US - 50_000]
+    assert service._get_progress(ProgressRequest(True)).step_times_us == []

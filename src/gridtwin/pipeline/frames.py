@@ -25,13 +25,12 @@ class FrameFetcher:
         self._client = client
         self._shard_count = shard_count
         self._failed_shards: set[int] = set()
-        self.arrival_delay_us = 0
-        """The largest that a shard reported during the last call."""
         self._probes: dict[int, asyncio.Task[tuple[list[Frame], bytes] | None]] = {}
 
     async def fetch_frames(
         self,
         as_of_us: int,
+        lead_us: int | None,
         previous_cuts: Mapping[int, bytes],
         report_delay: Callable[[], object],
         is_first: bool,
@@ -45,12 +44,13 @@ class FrameFetcher:
         shard_areas: dict[int, list[int]] = defaultdict(list)
         for area in previous_cuts:
             shard_areas[area % self._shard_count].append(area)
-        requests, self.arrival_delay_us = {}, 0
+        requests = {}
         for shard, areas in shard_areas.items():
             if shard in self._failed_shards and not is_first and not self._probes[shard].done():
                 continue
             distinct_cuts = sorted({previous_cuts[area] for area in areas} - {b""})
-            task = asyncio.create_task(self._fetch_shard(shard, areas, as_of_us, distinct_cuts))
+            shard_lead_us = None if shard in self._failed_shards else lead_us
+            task = asyncio.create_task(self._fetch_shard(shard, areas, as_of_us, shard_lead_us, distinct_cuts))
             requests[shard] = self._probes[shard] = task
         suspect = [task for shard, task in requests.items() if shard in self._failed_shards]
         healthy = {task: shard for shard, task in requests.items() if shard not in self._failed_shards}
@@ -75,7 +75,7 @@ class FrameFetcher:
         return frames, cuts
 
     async def _fetch_shard(
-        self, shard: int, areas: list[int], as_of_us: int, previous_cuts: list[bytes]
+        self, shard: int, areas: list[int], as_of_us: int, lead_us: int | None, previous_cuts: list[bytes]
     ) -> tuple[list[Frame], bytes] | None:
         get_time_s = asyncio.get_running_loop().time
         deadline_s = get_time_s() + FRAME_TIMEOUT_S
@@ -88,6 +88,7 @@ class FrameFetcher:
                     previous_cuts,
                     max(deadline_s - get_time_s(), RETRY_DELAY_S),
                     self._model_hash,
+                    lead_us,
                 )
             except UnavailableError as error:
                 if get_time_s() + RETRY_DELAY_S < deadline_s:
@@ -98,5 +99,4 @@ class FrameFetcher:
                 self._failed_shards.add(shard)
                 return None
             self._failed_shards.discard(shard)
-            self.arrival_delay_us = max(self.arrival_delay_us, reply.arrival_delay_us)
             return reply.frames, reply.cut

@@ -110,8 +110,8 @@ class IngestConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit
 class EstimationConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     version_interval_ms: float = 50.0
     """The shortest time between the starts of two attempts."""
-    as_of_lag_ms: float = 120.0
-    """How far the as-of time trails the cluster clock: one gateway flush interval plus the acknowledgement time."""
+    as_of_lag_ms: float = 100.0
+    """The least by which the as-of time trails the cluster clock. It also waits for gateways that flush often."""
 
 
 class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

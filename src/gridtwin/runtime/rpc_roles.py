@@ -85,6 +85,7 @@ SENDER_ROLES: dict[str, tuple[Role, ...]] = {
     "IntervalsRequest": _DATA_NODES,
     "LagNotice": ("log",),
     "OverridesRequest": _DATA_NODES,
+    "ProgressRequest": ("sequencer",),
     "ReadingsRequest": _DATA_NODES,
     "SummaryRequest": ("worker", "history"),
     "WatermarkRequest": _DATA_NODES,

@@ -8,20 +8,22 @@ from typing import NamedTuple
 from gridtwin.log.client import ShardClient
 from gridtwin.model.frame import Frame
 from gridtwin.telemetry.columns import decode_columns, split_frames
-from gridtwin.telemetry.messages import FramesRequest, FramesResponse, WatermarkRequest
+from gridtwin.telemetry.messages import FramesRequest, FramesResponse, ProgressRequest, ShardProgress, WatermarkRequest
 
 FRAMES_CHANNEL = "frames"
 HEDGE_DELAY_S = 0.05
 """A replica that has not served an area must first apply a second of its readings, so an earlier hedge rarely wins."""
 MAX_HEDGE_DELAY_S = 0.2
 RETRY_DELAY_S = 0.01
+MAX_WATERMARK_WAIT_S = 0.2
+"""With the time to build the frames, it stays below that at which a worker reports a delay."""
+PROGRESS_HEDGE_DELAY_S = 0.08
 
 
 class FrameSet(NamedTuple):
     frames: list[Frame]
     cut: bytes
     newest_event_time_us: int
-    arrival_delay_us: int
 
 
 class FrameClient:
@@ -38,15 +40,20 @@ class FrameClient:
         previous_cuts: list[bytes],
         timeout_s: float,
         model_hash: str,
+        lead_us: int | None = None,
     ) -> FrameSet:
         """Return the frames of `areas`, in their order, at a cut that contains each of `previous_cuts`.
 
         A replica declines an as-of time below one that it has served for the same area, or over 1 s in the past
         (up to 4 s after earlier late requests). If no replica answers, this raises UnavailableError.
+        With `lead_us`, the replica waits for its watermark, which is expected to reach `as_of_us` in that time.
         """
-        request = FramesRequest(list(areas), as_of_us, previous_cuts, model_hash)
+        lead_s, max_wait_s = (
+            (0.0, 0.0) if lead_us is None else (lead_us / 1e6, min(MAX_WATERMARK_WAIT_S, timeout_s / 2))
+        )
+        request = FramesRequest(list(areas), as_of_us, previous_cuts, model_hash, max_wait_s)
         # With a fixed delay, saturated replicas would all build every frame, which keeps them saturated.
-        hedge_delay_s = min(max(HEDGE_DELAY_S, 2 * self._latency_s[shard]), MAX_HEDGE_DELAY_S)
+        hedge_delay_s = lead_s + min(max(HEDGE_DELAY_S, 2 * self._latency_s[shard]), MAX_HEDGE_DELAY_S)
         start_s = time.monotonic()
         response = await self._shard_client.call(
             shard,
@@ -57,9 +64,15 @@ class FrameClient:
             retry_delay_s=RETRY_DELAY_S,
             channel=FRAMES_CHANNEL,
         )
-        self._latency_s[shard] += 0.1 * (time.monotonic() - start_s - self._latency_s[shard])
+        self._latency_s[shard] += 0.1 * (time.monotonic() - start_s - lead_s - self._latency_s[shard])
         frames = split_frames(areas, decode_columns(response.columns, response.reports))
-        return FrameSet(frames, response.cut, response.newest_event_time_us, response.arrival_delay_us)
+        return FrameSet(frames, response.cut, response.newest_event_time_us)
+
+    async def get_progress(self, shard: int, takes_steps: bool, timeout_s: float) -> ShardProgress:
+        request = ProgressRequest(takes_steps)
+        return await self._shard_client.call(
+            shard, request, ShardProgress, timeout_s, hedge_delay_s=PROGRESS_HEDGE_DELAY_S, channel="progress"
+        )
 
     def avoid_hosts(self, hosts: Collection[str]) -> None:
         self._shard_client.avoid_hosts(hosts)

@@ -109,6 +109,8 @@ class TableLayout:
         self.status_index = np.full(len(sensors), -1, np.int32)
         self.status_index[breaker_rows] = np.arange(len(breaker_rows))
         self.sensor_gateway = np.array(sensors.gateway_index, np.int32)
+        self.sensor_target_index = np.zeros(len(sensors), np.int32)
+        self.sensor_target_index[rows] = system.sensor_target_index[rows]
         self.gateway_sensor_start = np.array(system.gateway_sensor_start, np.int32)
         self.gateway_start = np.array(partition.gateway_start, np.int32)
         self.quantity_start = np.array(partition.quantity_start, np.int32)

@@ -3,13 +3,12 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 
-import numpy as np
-
 from gridtwin.arrays import Int64Array
 from gridtwin.log.entries import Entry
 from gridtwin.protocol.batch import MAX_EVENT_TIME_US
 from gridtwin.telemetry.layout import TableLayout
 from gridtwin.telemetry.scan import EntryScan, rebuild_table
+from gridtwin.telemetry.steps import StepDetector
 from gridtwin.telemetry.table import TelemetryTable
 from gridtwin.telemetry.table_copy import copy_table, find_source_rows
 
@@ -27,16 +26,19 @@ class LiveTable:
         self.layout = layout
         self.table: TelemetryTable | None = None
         """None until a rebuild has finished."""
-        self.gateways = np.flatnonzero(np.isin(layout.gateway_area, areas))
-        """The rows of the gateways of `areas`."""
+        self.steps = StepDetector(layout)
         self._areas = areas
         self._backlog: list[Entry] = []
 
-    def add_entry(self, entry: Entry) -> None:
+    def add_entry(self, entry: Entry, min_step_time_us: int | None = None) -> None:
+        """With `min_step_time_us`, detect the steps from that event time on."""
         if self.table is None:
             self._backlog.append(entry)
-        else:
-            self.table.add_entry(self.layout.translator.translate_payload(entry.payload))
+            return
+        payload = self.layout.translator.translate_payload(entry.payload)
+        if min_step_time_us is not None:
+            self.steps.add_entry(payload, self.table.arrays.slots, min_step_time_us)
+        self.table.add_entry(payload)
 
     async def rebuild(self, run_scan: ScanRunner, get_as_of_us: Callable[[], Int64Array]) -> None:
         """`get_as_of_us` returns, for each area, the lowest as-of time that a request may still have."""

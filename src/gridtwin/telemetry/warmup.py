@@ -13,7 +13,9 @@ from gridtwin.telemetry.crew_reports import summaries
 from gridtwin.telemetry.layout import TableLayout
 from gridtwin.telemetry.messages import DigestsRequest, ReadingsRequest
 from gridtwin.telemetry.scan import compute_digests, read_reading_page
+from gridtwin.telemetry.steps import StepDetector
 from gridtwin.telemetry.table import TelemetryTable
+from gridtwin.telemetry.watermark import WatermarkTracker
 
 
 def warm_up_kernels() -> None:
@@ -24,6 +26,10 @@ def warm_up_kernels() -> None:
     table.add_entry(b"")
     table.add_readings(_create_table(Readings, 0))
     table.build_columns([0], 1)
+    StepDetector(layout).add_entry(b"", table.arrays.slots, 1)
+    tracker = WatermarkTracker()
+    tracker.add_entry(b"", 1)
+    tracker.compute_watermark_us(1)
     entries = [Entry(0, 0, 0, 0, b"")]
     read_reading_page(layout, lambda *_: entries, ReadingsRequest([], 0, 1, 1))
     compute_digests(layout, lambda *_: entries, DigestsRequest([], 0, 1, 1))

@@ -1,0 +1,130 @@
+"""Decides when the next attempt starts, and with which as-of time. No I/O; time is an argument.
+
+An attempt is due when the gateways are about to have reported past a step, and otherwise periodically. Its as-of time
+follows the shards' watermarks. See journal/attempt-scheduling.md.
+"""
+
+import math
+from typing import NamedTuple
+
+from gridtwin.runtime.config import EstimationConfig
+from gridtwin.telemetry.messages import ShardProgress
+from gridtwin.versions.messages import IDLE_VERSION_INTERVAL_S
+
+MAX_EXTRA_LAG_US = 1_500_000
+"""The lag adds to the time for which a silent gateway's breaker can be shown wrong, which must stay below 5 s."""
+MAX_LAG_STEP_US = 350_000
+"""From one attempt to the next. A replica declines an as-of time that is LAG_MARGIN_US older than the last one was."""
+MAX_LEAD_US = 80_000
+"""An attempt for a step starts up to this far ahead of the watermarks. Its requests wait on the log nodes, which apply
+the readings meanwhile, and answer as soon as the last flush is visible."""
+STALL_TIMEOUT_S = 0.05
+"""A watermark that has not advanced for this long, beyond the polling interval, is not expected to advance soon."""
+STEP_NOTICE_S = 0.1
+"""A step is known about this long before its attempt is due. A periodic attempt is postponed by as much."""
+FOLLOW_UP_FACTOR = 2.0
+"""After a step, the interval is this multiple of the time since its attempt, since searches conclude in that time."""
+MAX_PENDING_STEP_COUNT = 256
+BACKLOG_INTERVAL_S = 0.17
+BACKLOG_PAUSE_S = 0.05
+"""While searches are behind, an attempt counts as at least that long, and this pause follows it. Searches get only the
+workers' idle time, but attempts that are over 250 ms apart take more rounds."""
+SLOW_ATTEMPT_S = 0.4
+MAX_BACKLOG_PAUSE_S = 0.45
+"""The pause grows by half of the time by which attempts are slower: on a slow machine, searches are slow too."""
+
+
+class AttemptPlan(NamedTuple):
+    as_of_us: int
+    lead_us: int | None
+    """As in RunAttempt."""
+    is_urgent: bool
+
+
+class _Watermark(NamedTuple):
+    time_us: int
+    advanced_at_s: float
+
+
+class AttemptSchedule:
+    def __init__(self, settings: EstimationConfig, polling_interval_s: float) -> None:
+        self.extra_lag_us = 0
+        """By which the newest attempt's as-of time trailed the clock beyond `as_of_lag_ms`."""
+        self.has_search_backlog = False
+        self._min_lag_us = int(settings.as_of_lag_ms * 1000)
+        self.min_interval_s = settings.version_interval_ms / 1000
+        self._stall_timeout_s = STALL_TIMEOUT_S + polling_interval_s
+        self._watermarks: dict[int, _Watermark] = {}
+        self._step_times_us: set[int] = set()
+        self._started_at_s = self._solved_at_s = self._step_started_at_s = -math.inf
+        """Of the newest attempt, and of the newest that was the first to cover a step."""
+
+    def record_progress(self, shard: int, progress: ShardProgress | None, now_s: float) -> None:
+        """Without `progress`, no replica of `shard` has answered, and attempts do not wait for it."""
+        if progress is None:
+            self._watermarks.pop(shard, None)
+            return
+        previous = self._watermarks.get(shard)
+        advanced_at_s = previous.advanced_at_s if previous and progress.watermark_us <= previous.time_us else now_s
+        self._watermarks[shard] = _Watermark(progress.watermark_us, advanced_at_s)
+        self._step_times_us.update(progress.step_times_us)
+        while len(self._step_times_us) > MAX_PENDING_STEP_COUNT:
+            self._step_times_us.remove(max(self._step_times_us))
+
+    @property
+    def has_pending_step(self) -> bool:
+        return bool(self._step_times_us)
+
+    def get_delay_s(self, now_s: float, clock_us: int) -> float:
+        """Return when `plan_attempt`, which has just returned None, may return a plan without further progress."""
+        step_delay_s = (min(self._step_times_us, default=math.inf) + self._min_lag_us - clock_us) / 1e6
+        delays_s = step_delay_s, self._get_due_time_s(False) - now_s
+        return min((delay_s for delay_s in delays_s if delay_s > 0), default=math.inf)
+
+    def record_solved(self, now_s: float) -> None:
+        self._solved_at_s = now_s
+
+    def plan_attempt(self, now_s: float, clock_us: int, previous_as_of_us: int, is_due: bool) -> AttemptPlan | None:
+        """Return the attempt that starts now, if any. The previous one is solved, and `min_interval_s` has passed.
+
+        With `is_due` there always is one.
+        """
+        newest_us = clock_us - self._min_lag_us
+        oldest_us = newest_us - min(self.extra_lag_us + MAX_LAG_STEP_US, MAX_EXTRA_LAG_US)
+        complete_us = expected_us = reachable_us = clock_us
+        for time_us, advanced_at_s in self._watermarks.values():
+            is_advancing = now_s - advanced_at_s <= self._stall_timeout_s
+            elapsed_us = int((now_s - advanced_at_s) * 1e6) * is_advancing
+            complete_us, expected_us = min(complete_us, time_us), min(expected_us, time_us + elapsed_us)
+            reachable_us = min(reachable_us, time_us + max(elapsed_us, MAX_LEAD_US * is_advancing))
+        max_step_us = max(min(reachable_us, newest_us), oldest_us)
+        due_steps_us = [time_us for time_us in self._step_times_us if time_us <= max_step_us]
+        is_new_step = max(due_steps_us, default=0) > previous_as_of_us
+        is_isolated_step = is_new_step and self._step_started_at_s < self._started_at_s
+        if not (is_due or is_isolated_step or now_s >= self._get_due_time_s(bool(due_steps_us))):
+            return None
+        target_us = complete_us
+        if due_steps_us:
+            first_step_us = min((time_us for time_us in due_steps_us if time_us > previous_as_of_us), default=0)
+            target_us = max(first_step_us, expected_us)
+        # A step may lie anywhere in its millisecond.
+        target_us = -(-min(target_us, newest_us) // 1000) * 1000 if is_new_step else min(target_us, newest_us)
+        as_of_us = max(max(target_us, oldest_us) // 1000 * 1000, previous_as_of_us + 1000)
+        self._step_times_us = {time_us for time_us in self._step_times_us if time_us > as_of_us}
+        self._started_at_s, self.extra_lag_us = now_s, max(newest_us - as_of_us, 0)
+        if is_new_step:
+            self._step_started_at_s = now_s
+        lead_us = max(as_of_us - expected_us, 0) if as_of_us <= target_us else None
+        return AttemptPlan(as_of_us, lead_us, is_isolated_step and not self.has_search_backlog)
+
+    def _get_due_time_s(self, has_due_step: bool) -> float:
+        interval_s = 0.0
+        if not has_due_step:
+            interval_s = min(FOLLOW_UP_FACTOR * (self._started_at_s - self._step_started_at_s), IDLE_VERSION_INTERVAL_S)
+            interval_s += STEP_NOTICE_S * bool(self._step_times_us)
+        if not self.has_search_backlog:
+            return self._started_at_s + interval_s
+        duration_s = max(self._solved_at_s - self._started_at_s, self.min_interval_s, BACKLOG_INTERVAL_S)
+        excess_s = max(duration_s - max(SLOW_ATTEMPT_S, self.min_interval_s), 0.0)
+        pause_s = min(BACKLOG_PAUSE_S + excess_s / 2, MAX_BACKLOG_PAUSE_S)
+        return self._started_at_s + max(interval_s, duration_s + pause_s)

@@ -1,0 +1,132 @@
+"""When attempts start, and which as-of times they have, in the simulation of the version protocol."""
+
+import asyncio
+from itertools import pairwise
+
+import pytest
+import structlog
+
+from gridtwin.pipeline.schedule import MAX_EXTRA_LAG_US
+from tests.versions.simulation import WORKERS, run_simulation
+from tests.versions.test_protocol_simulation import check_safety, get_max_gap_s
+
+LAG_US = 135_000
+"""Of the watermark: a flush interval and an acknowledgement."""
+
+
+@pytest.fixture(autouse=True)
+def capture_logs():
+    with structlog.testing.capture_logs():
+        yield
+
+
+def set_watermark(world, get_watermark_us):
+    world.get_gateway_age_us = lambda as_of_us: max(as_of_us - get_watermark_us(world.get_clock_us()), 0)
+
+
+def list_ages_s(world, start_s, end_s):
+    return [time_s + 1 - manifest.as_of_us / 1e6 for time_s, manifest in world.commits if start_s < time_s < end_s]
+
+
+def test_a_step_shows_one_attempt_after_its_last_flush_whenever_it_happens():
+    step_times_us = []
+
+    async def run_scenario(world):
+        world.is_storm = False
+        set_watermark(world, lambda clock_us: clock_us - LAG_US)
+        await asyncio.sleep(2)
+        for _ in range(100):
+            step_times_us.append(world.get_clock_us())
+            await asyncio.sleep(0.035)
+            world.step_times_us.append(step_times_us[-1])
+            await asyncio.sleep(world.generator.uniform(0.2, 0.9))
+
+    world = run_simulation(run_scenario, 0)
+    check_safety(world)
+    for step_us in step_times_us:
+        time_s = next(time_s for time_s, manifest in world.commits if manifest.as_of_us >= step_us)
+        assert time_s + 1 - step_us / 1e6 < LAG_US / 1e6 + 0.03 + 0.03
+    assert not {manifest.as_of_us for time_s, manifest in world.commits if time_s > 2} & world.incomplete_times_us
+    assert len(world.commits) < 8 * world.end_time_s
+
+
+def test_attempts_are_rare_without_steps():
+    async def run_scenario(world):
+        world.is_storm = False
+        await asyncio.sleep(5)
+
+    times_s = [time_s for time_s, _ in run_simulation(run_scenario, 0).commits if time_s > 2]
+    assert {round(later - earlier, 1) for earlier, later in pairwise(times_s)} == {0.2}
+
+
+@pytest.mark.parametrize("is_storm", [True, False])
+def test_the_as_of_time_waits_out_a_stall_of_the_gateways_and_returns_at_once(is_storm):
+    """As when a log node's machine is lost, here together with a worker."""
+
+    async def run_scenario(world):
+        world.is_storm = is_storm
+        set_watermark(world, lambda clock_us: (4_000_000 if 4_000_000 < clock_us < 4_600_000 else clock_us) - LAG_US)
+        await asyncio.sleep(3)
+        world.inject_fault("isolate", WORKERS[1])
+        await asyncio.sleep(3)
+
+    for seed in range(10):
+        world = run_simulation(run_scenario, seed)
+        check_safety(world)
+        assert get_max_gap_s(world, 2) <= 1.0
+        assert all(not 3_950_000 < manifest.as_of_us < 4_400_000 for _, manifest in world.commits)
+        assert max(list_ages_s(world, 3.8, 6)) < 0.25
+        assert world.declined_count == 0
+
+
+def test_versions_continue_while_the_watermark_stands_still():
+    async def run_scenario(world):
+        set_watermark(world, lambda clock_us: min(clock_us - LAG_US, 3_000_000))
+        await asyncio.sleep(8)
+
+    world = run_simulation(run_scenario, 0)
+    check_safety(world)
+    assert get_max_gap_s(world, 1.5) < 0.35
+    assert max(list_ages_s(world, 5, 8)) == pytest.approx(0.1 + MAX_EXTRA_LAG_US / 1e6, abs=0.06)
+    assert world.declined_count == 0
+
+
+def test_a_lasting_delay_leaves_no_lag_behind():
+    async def run_scenario(world):
+        set_watermark(world, lambda clock_us: clock_us - (900_000 if clock_us < 6_000_000 else LAG_US))
+        await asyncio.sleep(8)
+
+    world = run_simulation(run_scenario, 0)
+    check_safety(world)
+    assert get_max_gap_s(world, 3) < 0.1
+    assert min(list_ages_s(world, 3, 5)) > 0.9
+    assert max(list_ages_s(world, 5.2, 8)) < 0.22
+    assert not {manifest.as_of_us for time_s, manifest in world.commits if time_s > 3} & world.incomplete_times_us
+
+
+def test_pacing_ends_with_the_backlog_of_searches():
+    async def run_scenario(world):
+        world.backlogged_workers.add(WORKERS[1])
+        await asyncio.sleep(3)
+        world.backlogged_workers.clear()
+        await asyncio.sleep(2)
+
+    world = run_simulation(run_scenario, 0)
+    assert sum(2 < time_s < 3 for time_s, _ in world.commits) <= 5
+    assert get_max_gap_s(world, 3.3) < 0.1
+
+
+def test_a_new_leader_requests_no_time_that_replicas_have_passed():
+    """The watermark falls back just as the leader fails, with an attempt that it has not committed."""
+
+    async def run_scenario(world):
+        set_watermark(world, lambda clock_us: clock_us - LAG_US)
+        await asyncio.sleep(3 + world.generator.random())
+        world.inject_fault("crash", world.leader)
+        set_watermark(world, lambda clock_us: clock_us - 900_000)
+        await asyncio.sleep(3)
+
+    for seed in range(20):
+        world = run_simulation(run_scenario, seed)
+        check_safety(world)
+        assert world.declined_count == 0, f"seed={seed}"
