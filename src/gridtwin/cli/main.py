@@ -13,6 +13,7 @@ COMMAND_MODULES = (
     "demo",
     "cluster",
     "node",
+    "gateway",
     "credentials",
     "log",
     "metadata",

@@ -22,6 +22,10 @@ def simulate_gateways(
     record: Annotated[Path | None, typer.Option(help="Write what was offered and acknowledged to this file.")] = None,
     repeat: Annotated[bool, typer.Option("--repeat", help="Repeat ground truth until stopped.")] = False,
     prepare: Annotated[bool, typer.Option("--prepare", help="Only build and cache the grid and ground truth.")] = False,
+    iec104_port: Annotated[
+        int | None,
+        typer.Option(min=1, max=65535, help="Be a SCADA front end on this loopback port instead, until stopped."),
+    ] = None,
 ) -> None:
     """Send a scenario's readings to a running cluster, and print a summary as JSON."""
     import msgspec
@@ -36,8 +40,8 @@ def simulate_gateways(
     if prepare:
         prepare_simulation(scenario, seed)
         return
-    if config is None:
-        raise InvalidInputError("--config is required, unless --prepare is given")
+    if config is None and iec104_port is None:
+        raise InvalidInputError("--config is required, unless --prepare or --iec104-port is given")
     if repeat and record:
         raise InvalidInputError("--record cannot be combined with --repeat")
     if start_time_us is None:
@@ -46,6 +50,11 @@ def simulate_gateways(
         prepare_simulation(scenario, seed)
         start_time_us = (get_system_time_us() // 1_000_000 + 1) * 1_000_000
     simulation = Simulation(scenario, seed, start_time_us)
+    if config is None or iec104_port is not None:
+        from gridtwin.simulator.front_end import run_front_end
+
+        run_front_end(simulation, iec104_port or 0)
+        return
     if repeat:
         repeat_gateways(simulation, config, index, count)
         return

@@ -5,6 +5,7 @@ import contextlib
 import fcntl
 import math
 import shutil
+import socket
 import subprocess
 import tempfile
 import time
@@ -28,11 +29,13 @@ from gridtwin.runtime.config import EstimationConfig, IngestConfig, LogConfig
 from gridtwin.runtime.launcher import bind_to_parent, get_module_command
 from gridtwin.runtime.process import get_core_count
 from gridtwin.runtime.profile import load_profile
+from gridtwin.simulator.front_end import write_gateway_files
 from gridtwin.simulator.preparation import load_scenario_system
 from gridtwin.simulator.scenario import load_scenario
 
 SEED = 1
 GATEWAYS_NAME = "gateways"
+FRONT_END_NAME = "front-end"
 REPORT_INTERVAL_S = 10.0
 REQUEST_TIMEOUT_S = 3.0
 VERSION_INTERVAL_MS = 200.0
@@ -46,7 +49,9 @@ GIB_PER_CORE = 1.0
 """A machine with less available memory than this per core is treated as having fewer cores."""
 
 
-def run_demo(duration_s: float | None, bus_count: int | None, report_progress: ProgressCallback) -> None:
+def run_demo(
+    duration_s: float | None, bus_count: int | None, report_progress: ProgressCallback, uses_iec104: bool = False
+) -> None:
     """Run until `duration_s` after the link is printed, until a signal, or until the disk budget is used."""
     if duration_s is not None and math.isnan(duration_s):
         raise InvalidInputError("duration=nan; expected a number of seconds")
@@ -55,7 +60,7 @@ def run_demo(duration_s: float | None, bus_count: int | None, report_progress: P
     with stop_on_signal(), _create_directory() as directory:
         budget_bytes = _compute_disk_budget(directory)
         scenario_path = directory / "scenario.toml"
-        scenario_path.write_bytes(msgspec.toml.encode(_describe_scenario(bus_count)))
+        scenario_path.write_bytes(msgspec.toml.encode(_describe_scenario(bus_count, uses_iec104)))
         report_progress(f"Building a synthetic grid of {bus_count:,} buses")
         system = load_scenario_system(load_scenario(scenario_path), SEED)
         layout = choose_layout(bus_count, core_count).limit_to_areas(system.partition.area_count)
@@ -70,17 +75,26 @@ def run_demo(duration_s: float | None, bus_count: int | None, report_progress: P
         )
         supervisor = Supervisor(config_path, report_progress=report_progress)
         command = get_module_command("gridtwin", "simulate", scenario_path, "--seed", SEED)
-        gateway_command = [*command, "--config", str(config_path), "--repeat"]
-        supervisor.processes.add(GATEWAYS_NAME, gateway_command, supervisor.get_log_path(GATEWAYS_NAME))
+        commands = {GATEWAYS_NAME: [*command, "--config", str(config_path), "--repeat"]}
+        if uses_iec104:
+            with socket.create_server(("127.0.0.1", 0)) as probe:
+                port = probe.getsockname()[1]
+            gateway_path = write_gateway_files(system, directory, get_profile_path(config_path, "gateways"), port)
+            commands[GATEWAYS_NAME] = get_module_command("gridtwin", "gateway", "run", gateway_path)
+            commands[FRONT_END_NAME] = [*command, "--iec104-port", str(port)]
+            report_progress(f"The readings will come over IEC 60870-5-104, as configured in {gateway_path}")
+        for name, process_command in commands.items():
+            supervisor.processes.add(name, process_command, supervisor.get_log_path(name))
         with _run_in_background([*command, "--prepare"]), supervisor:
             supervisor.wait_until_ready()
-            supervisor.processes.start([GATEWAYS_NAME])
+            supervisor.processes.start(list(commands))
             asyncio.run(_Monitor(supervisor, report_progress).run(duration_s, budget_bytes))
-            supervisor.processes.stop([GATEWAYS_NAME])
+            supervisor.processes.stop(list(commands))
     report_progress("The demo has stopped, and its data is deleted")
 
 
-def _describe_scenario(bus_count: int) -> dict[str, object]:
+def _describe_scenario(bus_count: int, is_in_order: bool) -> dict[str, object]:
+    """With `is_in_order`, readings are never delayed or lost, as on the connection of a field protocol."""
     outage = {"kind": "gateway_outage", "start_s": 30, "duration_s": 20, "size_fraction": 0.06, "trip_count": 1}
     return {
         "format_version": 1,
@@ -93,7 +107,10 @@ def _describe_scenario(bus_count: int) -> dict[str, object]:
             "area_count": max(4, bus_count // 125),
         },
         "traffic": {"readings_per_s": 10 * bus_count, "flush_interval_ms": 100},
-        "impairments": {"fraction": 0.05, "kinds": ["late", "reordered", "duplicated", "lost"]},
+        "impairments": {
+            "fraction": 0.05,
+            "kinds": ["duplicated"] if is_in_order else ["late", "reordered", "duplicated", "lost"],
+        },
         "events": {"flows_per_s": 0.5, "load_steps_per_s": 1.0, "breaker_operations_per_s": 0.3, "hold_s": 20},
         "region_events": [outage],
         "corruptions": [{"kind": "gross", "count": 3}],

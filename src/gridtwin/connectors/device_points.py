@@ -1,0 +1,104 @@
+"""The state of one device's mapped points, and the sink that applies `rules` to it."""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from gridtwin.arrays import RecordArray
+from gridtwin.connectors import rules
+from gridtwin.connectors.config import Device
+from gridtwin.connectors.point_list import PointList
+from gridtwin.connectors.queues import ReadingQueues
+from gridtwin.connectors.samples import ALL_STATIONS, HAS_TIME, SAMPLES, STATION_SHIFT
+from gridtwin.connectors.time_zones import list_offsets
+from gridtwin.model.sensors import Quality
+from gridtwin.model.times import get_system_time_us
+
+DEFAULT_MAX_UNCHANGED_S = 30.0
+"""Applies to a link that feeds several gateways: that it answers says nothing about the stations behind it."""
+DEFAULT_MAX_STALE_S = 4.0
+"""Applies where the device's own times show that its values are old."""
+MAX_DURATION_S = 1e9
+
+
+class DevicePoints:
+    """The caller sets `sensor_index` and `is_breaker` of `points` before the first sample."""
+
+    def __init__(
+        self,
+        device: Device,
+        point_list: PointList,
+        queues: ReadingQueues,
+        clock: Callable[[], int] = get_system_time_us,
+    ) -> None:
+        rows = point_list.get_rows(device.name)
+        self.sensor_ids = point_list.sensor_id[rows]
+        self.keys = point_list.key[rows]
+        self.points: RecordArray = np.zeros(len(rows), rules.POINT_DTYPE)
+        for name in ("scale", "offset", "is_inverted", "gateway_index"):
+            self.points[name] = getattr(point_list, name)[rows]
+        self.points["quality"], self.points["good_value"] = Quality.COMMUNICATION_LOST, np.nan
+        self.gateway_indices, self.points["group_index"] = np.unique(self.points["gateway_index"], return_inverse=True)
+        self.groups: RecordArray = np.zeros(len(self.gateway_indices), rules.GROUP_DTYPE)
+        self.outcome_counts = np.zeros(len(rules.OUTCOMES), np.int64)
+        self.loss_count = 0
+        self.needs_snapshot = False
+        stations, starts, counts = np.unique(self.keys >> STATION_SHIFT, return_index=True, return_counts=True)
+        self.stations: list[int] = stations.tolist()
+        self._station_points = {ALL_STATIONS: self.points}
+        for station, start, count in zip(self.stations, starts, counts, strict=True):
+            self._station_points[station] = self.points[start : start + count]
+        self._queues, self._clock = queues, clock
+        self._offsets = list_offsets(device.get_time_zone())
+        self._flag_mask = 0xFF if device.has_usable_times() else 0xFF ^ HAS_TIME
+        max_fan_out = int(np.unique(self.keys, return_counts=True)[1].max(initial=1))
+        self._max_readings_per_sample = rules.MAX_READINGS_PER_SAMPLE * max_fan_out
+        max_unchanged_s = device.max_unchanged_s or (DEFAULT_MAX_UNCHANGED_S if len(self.groups) > 1 else np.inf)
+        self.groups["max_unchanged_us"] = min(max_unchanged_s, MAX_DURATION_S) * 1e6
+        self.groups["max_stale_us"] = min(device.max_unchanged_s or DEFAULT_MAX_STALE_S, MAX_DURATION_S) * 1e6
+        self._max_unconfirmed_us = round(device.get_max_unconfirmed_s() * 1e6)
+
+    def add_samples(self, count: int) -> None:
+        queues = self._queues
+        queues.reserve_entries(count * self._max_readings_per_sample)
+        self.needs_snapshot |= rules.apply_samples(
+            queues.entries,
+            queues.lists,
+            self.keys,
+            self.points,
+            self.groups,
+            self.outcome_counts,
+            self._offsets,
+            SAMPLES,
+            count,
+            self._flag_mask,
+            self._clock(),
+        )
+
+    def begin_snapshot(self, station: int) -> None:
+        rules.begin_snapshot(self._get_points(station), self._clock())
+
+    def finish_snapshot(self, station: int) -> None:
+        points, queues = self._get_points(station), self._queues
+        queues.reserve_entries(len(points))
+        rules.finish_snapshot(queues.entries, queues.lists, points, self.groups, self._clock())
+
+    def declare_loss(self, station: int, quality: int, duration_us: int) -> None:
+        points, queues, now_us = self._get_points(station), self._queues, self._clock()
+        self.loss_count += bool((points["quality"] == 0).any())
+        queues.reserve_entries(rules.MAX_READINGS_PER_VOID * len(points))
+        rules.declare_loss(queues.entries, queues.lists, points, int(quality), now_us - duration_us, now_us)
+
+    def expire_points(self) -> bool:
+        """Return whether a group has just frozen."""
+        queues, times_us = self._queues, (self._max_unconfirmed_us, self._clock())
+        queues.reserve_entries(len(self.points))
+        has_frozen, has_recovered = rules.expire_points(
+            queues.entries, queues.lists, self.points, self.groups, *times_us
+        )
+        self.needs_snapshot |= has_recovered
+        return has_frozen
+
+    def _get_points(self, station: int) -> RecordArray:
+        points = self._station_points.get(station)
+        return self.points[:0] if points is None else points

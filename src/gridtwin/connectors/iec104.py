@@ -1,0 +1,166 @@
+"""The controlling station of IEC 60870-5-104. The only ASDU that it can send is the station interrogation."""
+
+import struct
+from collections import deque
+from collections.abc import Sequence
+
+import numpy as np
+
+from gridtwin.connectors.config import PROBE_INTERVAL_S, Iec104Device
+from gridtwin.connectors.iec104_frames import (
+    OBJECTS_OFFSET,
+    SEQUENCE_MODULUS,
+    START,
+    STATION_INTERROGATION,
+    decode_frames,
+    is_input_type,
+)
+from gridtwin.connectors.samples import SAMPLES, DeviceError, Sink, split_key
+from gridtwin.connectors.schedule import SnapshotSchedule
+from gridtwin.model.sensors import Quality
+
+ADDRESS_FORMAT = "an information object address from 0 to 16777215"
+SEND_WINDOW = 12
+"""The standard's k."""
+ACKNOWLEDGEMENT_TIMEOUT_US = 15_000_000
+"""The standard's t1. A device may delay its acknowledgement by t2, which is 10 s."""
+MIN_LENGTH, MAX_LENGTH = 4, 253
+START_ACTIVATION, START_CONFIRMATION, TEST_ACTIVATION, TEST_CONFIRMATION = 0x07, 0x0B, 0x43, 0x83
+END_OF_INITIALIZATION, INTERROGATION = 70, 100
+ACTIVATION, ACTIVATION_CONFIRMATION = 6, 7
+_CONTROL = struct.Struct("<BBHH")
+_ASDU_HEADER = struct.Struct("<BBBBH")
+
+
+def parse_address(text: str) -> int | None:
+    return int(text) if text.isascii() and text.isdecimal() and len(text) < 12 and int(text) < 1 << 24 else None
+
+
+class Iec104Session:
+    def __init__(self, device: Iec104Device, stations: Sequence[int], sink: Sink, now_us: int) -> None:
+        self.output = bytearray(_CONTROL.pack(START, 4, START_ACTIVATION, 0))
+        self.confirmed_us = now_us
+        self.skipped_count = 0
+        self._device, self._stations, self._sink = device, list(stations) or [device.station], sink
+        self._timeout_us = round(device.timeout_s * 1e6)
+        self._input = b""
+        self._is_started = False
+        self._probe_us: int | None = now_us
+        """When the unanswered STARTDT or TESTFR was sent. Its answer follows all data that the device sent earlier."""
+        self._send_sequence = self._receive_sequence = self._acknowledged_sequence = 0
+        self._send_times_us: deque[int] = deque()
+        """Of the frames that the device has not acknowledged."""
+        self._schedule = SnapshotSchedule(device.poll_interval_s)
+        self._due_stations: deque[int] = deque()
+        self._interrogation_times_us: dict[int, int] = {}
+        """By station, when its running interrogation was last heard of."""
+
+    def format_address(self, key: int) -> str:
+        return str(split_key(key)[1])
+
+    def request_snapshot(self) -> None:
+        self._schedule.is_requested = True
+
+    def handle_tick(self, now_us: int) -> None:
+        self._check_timeouts(now_us)
+        if self._probe_us is None and now_us >= self.confirmed_us + PROBE_INTERVAL_S * 1e6:
+            self._probe_us = now_us
+            self.output += _CONTROL.pack(START, 4, TEST_ACTIVATION, 0)
+        for station, time_us in list(self._interrogation_times_us.items()):
+            if now_us > time_us + self._timeout_us:
+                self._finish_interrogation(station)
+        self._start_interrogations(now_us)
+
+    def receive_data(self, data: bytes, now_us: int) -> None:
+        self._check_timeouts(now_us)  # After a pause of this process, the data is of unknown age.
+        data, offset = self._input + data, 0
+        array = np.frombuffer(data, np.uint8)
+        while offset + 2 <= len(data):
+            length = data[offset + 1]
+            if data[offset] != START or not MIN_LENGTH <= length <= MAX_LENGTH:
+                raise DeviceError(f"a frame starts with {data[offset : offset + 2].hex()}; expected 68 and a length")
+            if offset + 2 + length > len(data):
+                break
+            offset, frame_count, sample_count, acknowledgement, station = decode_frames(
+                array, offset, self._receive_sequence, SAMPLES
+            )
+            if not frame_count:
+                self._handle_frame(data[offset : offset + 2 + length], now_us)
+                offset += 2 + length
+                continue
+            self._count_frames(frame_count, acknowledgement)
+            if station in self._interrogation_times_us:
+                self._interrogation_times_us[station] = now_us
+            self._sink.add_samples(sample_count)
+        self._input = data[offset:]
+        self._start_interrogations(now_us)
+        if self._acknowledged_sequence != self._receive_sequence:  # At once, since the device's window is unknown.
+            self._acknowledged_sequence = self._receive_sequence
+            self.output += _CONTROL.pack(START, 4, 1, self._receive_sequence << 1)
+
+    def _check_timeouts(self, now_us: int) -> None:
+        probe_us = self._probe_us or self.confirmed_us + PROBE_INTERVAL_S * 1e6
+        if now_us > probe_us + self._timeout_us:
+            name = "TESTFR" if self._is_started else "STARTDT"
+            raise DeviceError(f"{name} is unanswered after timeout_s={self._device.timeout_s:g}")
+        if self._send_times_us and now_us > self._send_times_us[0] + ACKNOWLEDGEMENT_TIMEOUT_US:
+            raise DeviceError(f"an interrogation is unacknowledged after {ACKNOWLEDGEMENT_TIMEOUT_US / 1e6:g} s")
+
+    def _handle_frame(self, frame: bytes, now_us: int) -> None:
+        """Handle a frame that `decode_frames` has not accepted."""
+        _, length, first, second = _CONTROL.unpack_from(frame)
+        if first & 1 and length == 4 and not second & 1:
+            if first == 1:
+                self._count_frames(0, second >> 1)
+            elif first == TEST_ACTIVATION:
+                self.output += _CONTROL.pack(START, 4, TEST_CONFIRMATION, 0)
+            elif first == (TEST_CONFIRMATION if self._is_started else START_CONFIRMATION):
+                self._is_started, self.confirmed_us, self._probe_us = True, self._probe_us or self.confirmed_us, None
+            else:
+                raise DeviceError(f"the control field {frame[2:].hex()} is unexpected")
+            return
+        if first & 1 or second & 1 or len(frame) < OBJECTS_OFFSET:
+            raise DeviceError(f"the control field {frame[2:6].hex()} is invalid for {length=}")
+        if first >> 1 != self._receive_sequence:
+            raise DeviceError(f"a frame has N(S)={first >> 1}; expected {self._receive_sequence}")
+        type_id, qualifier, cause, _, station = _ASDU_HEADER.unpack_from(frame, _CONTROL.size)
+        if is_input_type(type_id):
+            raise DeviceError(f"an ASDU with {type_id=} and {qualifier=} cannot have {length=}")
+        self._count_frames(1, second >> 1)
+        if type_id == END_OF_INITIALIZATION:
+            self._sink.declare_loss(station, Quality.COMMUNICATION_LOST, now_us - self.confirmed_us)
+            self.request_snapshot()
+        elif type_id != INTERROGATION:
+            self.skipped_count += qualifier & 0x7F
+        if station in self._interrogation_times_us:
+            if (type_id, cause) == (INTERROGATION, ACTIVATION_CONFIRMATION) or cause == STATION_INTERROGATION:
+                self._interrogation_times_us[station] = now_us
+            elif type_id == INTERROGATION:  # Terminated or refused.
+                self._finish_interrogation(station)
+
+    def _count_frames(self, received_count: int, acknowledgement: int) -> None:
+        pending_count = (self._send_sequence - acknowledgement) % SEQUENCE_MODULUS
+        if pending_count > len(self._send_times_us):
+            raise DeviceError(f"a frame has N(R)={acknowledgement}, but the next to be sent is {self._send_sequence}")
+        while len(self._send_times_us) > pending_count:
+            self._send_times_us.popleft()
+        self._receive_sequence = (self._receive_sequence + received_count) % SEQUENCE_MODULUS
+
+    def _finish_interrogation(self, station: int) -> None:
+        del self._interrogation_times_us[station]
+        self._sink.finish_snapshot(station)
+
+    def _start_interrogations(self, now_us: int) -> None:
+        due, running = self._due_stations, self._interrogation_times_us
+        if self._is_started and not due and not running and self._schedule.take_turn(now_us):
+            due.extend(self._stations)
+        while due and len(running) < self._device.max_interrogation_count and len(self._send_times_us) < SEND_WINDOW:
+            station = due.popleft()
+            running[station] = now_us
+            self._sink.begin_snapshot(station)
+            asdu = _ASDU_HEADER.pack(INTERROGATION, 1, ACTIVATION, 0, station) + bytes([0, 0, 0, STATION_INTERROGATION])
+            self.output += _CONTROL.pack(START, 4 + len(asdu), self._send_sequence << 1, self._receive_sequence << 1)
+            self.output += asdu
+            self._send_sequence = (self._send_sequence + 1) % SEQUENCE_MODULUS
+            self._acknowledged_sequence = self._receive_sequence
+            self._send_times_us.append(now_us)

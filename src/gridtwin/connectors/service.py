@@ -1,0 +1,252 @@
+"""`gridtwin gateway run`: the links to all devices, and a GatewayClient for each logical gateway."""
+
+import asyncio
+import contextlib
+import signal
+import time
+from collections.abc import AsyncIterator, Callable, Mapping
+from pathlib import Path
+from typing import Any
+from urllib.parse import quote
+
+import numpy as np
+import structlog
+import uvloop
+
+from gridtwin.client.gateway import GatewayClient
+from gridtwin.connectors import rules
+from gridtwin.connectors.config import Device, GatewayConfig, load_gateway_config
+from gridtwin.connectors.device_points import DevicePoints
+from gridtwin.connectors.link import Link
+from gridtwin.connectors.metrics import serve_metrics
+from gridtwin.connectors.point_list import PointList, read_point_list
+from gridtwin.connectors.queues import QueuedReadings, ReadingQueues
+from gridtwin.connectors.samples import Session
+from gridtwin.connectors.warmup import warm_up_kernels
+from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.protocol.batch import Batch
+from gridtwin.runtime.logs import configure_logging
+from gridtwin.runtime.process import freeze_heap, raise_open_file_limit
+from gridtwin.runtime.profile import ConnectionProfile, load_gateway_profiles, load_profile
+
+EXPIRY_TICK_COUNT = 5
+WARNING_INTERVAL_S = 60.0
+SENSOR_TABLE_TIMEOUT_S = 10.0
+MAX_STARTING_COUNT = 16
+"""Gateways that connect to the cluster at one time."""
+
+logger = structlog.get_logger()
+
+
+class DeviceReader:
+    """One device's link and points."""
+
+    def __init__(self, device: Device, point_list: PointList, queues: ReadingQueues) -> None:
+        self.points = DevicePoints(device, point_list, queues)
+        self.link = Link(device, self.points.stations, self.points, self._handle_tick)
+        self.blocked_gateway_ids: set[str] = set()
+        self._gateway_ids = point_list.gateway_ids
+        self._tick_count = self._mistimed_count = 0
+        self._next_warning_s = 0.0
+
+    def set_blocked(self, gateway_id: str, is_blocked: bool) -> None:
+        """While any of its gateways takes no readings, the device keeps its events."""
+        (self.blocked_gateway_ids.add if is_blocked else self.blocked_gateway_ids.discard)(gateway_id)
+        self.link.is_suspended = bool(self.blocked_gateway_ids)
+        if is_blocked:
+            self.link.disconnect(f"gateway_id={gateway_id!r} can neither send nor spool its readings")
+
+    def _handle_tick(self, session: Session) -> None:
+        points, name = self.points, self.link.device.name
+        if points.needs_snapshot:
+            points.needs_snapshot = False
+            session.request_snapshot()
+        self._tick_count += 1
+        if self._tick_count % EXPIRY_TICK_COUNT:
+            return
+        if points.expire_points():
+            gateway_ids = [self._gateway_ids[index] for index in points.gateway_indices[points.groups["was_frozen"]]]
+            logger.warning("values_frozen", device=name, gateway_ids=gateway_ids[:10], option="max_unchanged_s")
+        count = points.outcome_counts.item(rules.MISTIMED) + points.outcome_counts.item(rules.LATE)
+        if count > self._mistimed_count and time.monotonic() >= self._next_warning_s:
+            logger.warning("samples_late_or_mistimed", device=name, count=count - self._mistimed_count)
+            self._mistimed_count, self._next_warning_s = count, time.monotonic() + WARNING_INTERVAL_S
+
+
+class LogicalGateway:
+    """Hands one gateway's queue to its client, just before each flush."""
+
+    def __init__(
+        self,
+        gateway_id: str,
+        index: int,
+        queues: ReadingQueues,
+        readers: list[DeviceReader],
+        create_client: Callable[..., GatewayClient],
+    ) -> None:
+        self.acknowledged_count = 0
+        self._index, self._queues, self._readers = index, queues, readers
+        self._refused_readings: QueuedReadings | None = None
+        self._is_mapped = False
+        self.client = create_client(
+            gateway_id,
+            on_flush=self.report_queue,
+            on_gap=self._handle_gap,
+            on_connected=self._handle_connection,
+            on_acknowledged=self._count_readings,
+        )
+
+    async def start(self) -> None:
+        client = await self.client.__aenter__()
+        try:
+            self._map_sensors()
+        except InvalidInputError:  # The spool's sensor table may be older than the model.
+            with contextlib.suppress(UnavailableError):
+                await client.wait_until_connected(SENSOR_TABLE_TIMEOUT_S)
+            self._map_sensors()
+
+    def report_queue(self) -> None:
+        while self._refused_readings is not None or self._queues.has_readings(self._index):
+            readings = self._refused_readings or self._queues.take_readings(self._index)
+            try:
+                self.client.report_arrays(*readings)
+            except UnavailableError:
+                self._set_refused(readings)
+                return
+            except InvalidInputError as error:  # The client has voided that sensor, and has taken the other rows.
+                logger.error("reading_invalid", gateway_id=self.client.gateway_id, cause=str(error))
+            if self._refused_readings is not None:
+                self._set_refused(None)
+
+    def _set_refused(self, readings: QueuedReadings | None) -> None:
+        self._refused_readings = readings
+        for reader in self._readers:
+            reader.set_blocked(self.client.gateway_id, readings is not None)
+
+    def _map_sensors(self) -> None:
+        breaker_ids = set(self.client.breaker_ids)
+        for reader in self._readers:
+            points = reader.points.points
+            rows = np.flatnonzero(points["gateway_index"] == self._index)
+            sensor_ids = [name.decode() for name in reader.points.sensor_ids[rows].tolist()]
+            try:
+                points["sensor_index"][rows] = self.client.get_sensor_indices(sensor_ids)
+            except InvalidInputError as error:
+                raise InvalidInputError(f"the point list has gateway_id={self.client.gateway_id!r}: {error}") from error
+            is_breaker = [sensor_id in breaker_ids for sensor_id in sensor_ids]
+            if self._is_mapped and points["is_breaker"][rows].tolist() != is_breaker:
+                reader.link.disconnect("a model change has redefined its sensors")
+            points["is_breaker"][rows] = is_breaker
+        self._is_mapped = True
+
+    def _handle_connection(self) -> None:
+        if self._is_mapped:
+            self._map_sensors()
+
+    def _handle_gap(self) -> None:
+        for reader in self._readers:
+            reader.link.disconnect("this process was paused, or its clock has changed")
+
+    def _count_readings(self, batch: Batch) -> None:
+        self.acknowledged_count += batch.reading_count
+
+
+class GatewayService:
+    def __init__(self, config: GatewayConfig, point_list: PointList, profiles: Mapping[str, ConnectionProfile]) -> None:
+        self._config, self._point_list, self._profiles = config, point_list, profiles
+        self._queues = ReadingQueues(len(point_list.gateway_ids))
+        self.readers = [DeviceReader(device, point_list, self._queues) for device in config.devices]
+        self.gateways: list[LogicalGateway] = []
+
+    @contextlib.asynccontextmanager
+    async def run(self) -> AsyncIterator[None]:
+        """Read the devices while the context lasts. At its end every point is voided, and the rest is spooled."""
+        tasks = []
+        try:
+            await self._start_gateways()
+            for index, reader in enumerate(self.readers):
+                delay_s = self._config.flush_interval_s * index / len(self.readers)
+                tasks.append(asyncio.create_task(self._run_link(reader.link, delay_s)))
+            yield
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+            results = await asyncio.gather(*map(self._close_gateway, self.gateways), return_exceptions=True)
+            if error := next(filter(None, results), None):
+                raise error
+
+    async def _run_link(self, link: Link, delay_s: float) -> None:
+        await asyncio.sleep(delay_s)
+        await link.run()
+
+    async def _close_gateway(self, gateway: LogicalGateway) -> None:
+        try:
+            gateway.report_queue()
+        finally:
+            await gateway.client.close()
+
+    async def _start_gateways(self) -> None:
+        gateway_ids, limit = self._point_list.gateway_ids, asyncio.Semaphore(MAX_STARTING_COUNT)
+        readers: list[list[DeviceReader]] = [[] for _ in gateway_ids]
+        for reader in self.readers:
+            for index in reader.points.gateway_indices.tolist():
+                readers[index].append(reader)
+        for index, gateway_id in enumerate(gateway_ids):
+            self.gateways.append(LogicalGateway(gateway_id, index, self._queues, readers[index], self._create_client))
+
+        async def start_gateway(index: int) -> None:
+            async with limit:
+                # The golden ratio spreads the flushes evenly over the interval, so that none waits for the others.
+                phase = (index * 0.618034 - time.monotonic() / self._config.flush_interval_s) % 1
+                await asyncio.sleep(phase * self._config.flush_interval_s if index else 0)
+                await self.gateways[index].start()
+
+        try:
+            async with asyncio.TaskGroup() as group:
+                for index in range(len(gateway_ids)):
+                    group.create_task(start_gateway(index))
+        except ExceptionGroup as errors:
+            raise errors.exceptions[0] from None
+
+    def _create_client(self, gateway_id: str, **callbacks: Any) -> GatewayClient:
+        spool_directory = Path(self._config.spool_directory) / f"{quote(gateway_id, safe='')}.gateway"
+        options = {"spool_directory": spool_directory, "flush_interval_s": self._config.flush_interval_s}
+        return GatewayClient.from_profile(gateway_id, self._profiles[gateway_id], **options, **callbacks)
+
+
+def load_service(config_path: Path) -> tuple[GatewayConfig, GatewayService]:
+    config = load_gateway_config(config_path)
+    if config.points is None or config.profiles is None:
+        raise InvalidInputError(f"{config_path} needs `points` and `profiles`")
+    point_list, profile_path = read_point_list(Path(config.points), config.devices), Path(config.profiles)
+    if unused := [name for name, rows in point_list.device_rows.items() if not len(rows)]:
+        raise InvalidInputError(f"{config.points} has no address of device {unused[0]!r}")
+    if profile_path.is_dir():
+        profiles = {name: load_profile(profile_path / f"{name}.toml") for name in point_list.gateway_ids}
+    else:
+        profiles = load_gateway_profiles(profile_path)
+    if missing := [name for name in point_list.gateway_ids if name not in profiles]:
+        raise InvalidInputError(f"{config.points} has gateway_id={missing[0]!r}, which is not in {profile_path}")
+    return config, GatewayService(config, point_list, profiles)
+
+
+def run_service(config_path: Path) -> None:
+    """Run until SIGTERM or SIGINT."""
+
+    async def serve_until_cancelled() -> None:
+        task = asyncio.current_task()
+        assert task is not None
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(signal_number, lambda: task.cancelling() or task.cancel())
+        with contextlib.suppress(asyncio.CancelledError), serve_metrics(service, config.metrics_address):
+            async with service.run():
+                freeze_heap()
+                logger.info("gateway_started", device_count=len(service.readers), gateway_count=len(service.gateways))
+                await asyncio.Event().wait()
+
+    configure_logging("gateway")
+    raise_open_file_limit()
+    config, service = load_service(config_path)
+    warm_up_kernels()
+    uvloop.run(serve_until_cancelled())

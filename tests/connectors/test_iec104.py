@@ -1,0 +1,198 @@
+"""The IEC 60870-5-104 session, on frames that are written by hand."""
+
+import contextlib
+import struct
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from gridtwin.connectors.config import Iec104Device
+from gridtwin.connectors.samples import DeviceError
+from gridtwin.model.sensors import Quality
+from gridtwin.model.times import parse_time
+from tests.connectors.harness import BAD, CLOSED, INTERMEDIATE, OPEN, START_US, Connection
+
+TEST_ACTIVATION, TEST_CONFIRMATION = bytes.fromhex("680443000000"), bytes.fromhex("680483000000")
+INTERROGATION = bytes.fromhex("6401 0600 0100 000000 14")
+
+
+class Rtu(Connection):
+    def __init__(self, rows=("cb,g,1,", "p,g,2,", "q,g,3,"), now_us=START_US, **options):
+        super().__init__(
+            Iec104Device(name="d", host="h", **options), rows, "sensor_id,gateway_id,address,station", now_us
+        )
+        self.sequence = self.acknowledgement = 0
+        assert self.take_output() == bytes.fromhex("680407000000")
+        assert self.receive_data(bytes.fromhex("68040b000000"))[6:] == INTERROGATION
+
+    def create_frame(self, type_id, element, address=1, cause=20, station=1, qualifier=1):
+        asdu = struct.pack("<BBBBH", type_id, qualifier, cause, 0, station) + address.to_bytes(3, "little") + element
+        self.sequence += 1
+        return (
+            struct.pack("<BBHH", 0x68, len(asdu) + 4, (self.sequence - 1) % 32768 << 1, self.acknowledgement << 1)
+            + asdu
+        )
+
+    def send_asdu(self, *arguments, **options):
+        return self.receive_data(self.create_frame(*arguments, **options))
+
+    def end_interrogation(self, station=1, cause=10):
+        self.acknowledgement += 1
+        return self.send_asdu(100, b"\x14", 0, cause, station)
+
+
+def encode_time(text, is_summer_time=False):
+    year, month, day, hour, minute, second = map(int, text.replace("-", " ").replace(":", " ").split())
+    return struct.pack("<H5B", 1000 * second, minute, hour | is_summer_time << 7, day | 5 << 5, month, year - 2000)
+
+
+@pytest.mark.parametrize(
+    ("local", "is_summer_time", "utc"),
+    [
+        ("2027-01-08 13:00:07", False, "2027-01-08T12:00:07Z"),
+        ("2027-07-08 14:00:07", False, "2027-07-08T12:00:07Z"),  # The device never sets the bit.
+        ("2027-10-31 02:30:00", True, "2027-10-31T00:30:00Z"),
+        ("2027-10-31 02:30:00", False, "2027-10-31T01:30:00Z"),
+        ("2027-10-31 02:30:00", False, "2027-10-31T00:30:00Z"),
+        ("2028-02-29 00:59:59", False, "2028-02-28T23:59:59Z"),
+    ],
+)
+def test_local_times_are_converted(local, is_summer_time, utc):
+    rtu = Rtu(now_us=parse_time(utc) - 1, time_zone="Europe/Berlin")
+    rtu.send_asdu(31, b"\x01" + encode_time(local, is_summer_time), cause=3)
+    assert rtu.list_readings("cb") == [(parse_time(utc), OPEN, 0)]
+
+
+@pytest.mark.parametrize(
+    "local", ["2027-03-28 02:30:00", "2027-02-30 00:00:00", "2027-13-01 00:00:00", "2027-01-08 13:128:00"]
+)
+def test_a_time_that_is_skipped_impossible_or_marked_invalid_is_flagged(local):
+    rtu = Rtu(now_us=parse_time("2028-01-01T00:00:00Z"), time_zone="Europe/Berlin")
+    rtu.send_asdu(31, b"\x01" + encode_time(local), cause=3)
+    assert rtu.list_readings("cb") == [(rtu.now_us, OPEN, Quality.CLOCK_UNSYNCHRONIZED)]
+
+
+def test_sequence_numbers_wrap_at_32768():
+    rtu = Rtu()
+    data = b"".join(rtu.create_frame(13, struct.pack("<fB", index, 0), 2) for index in range(70_000))
+    for start in range(0, len(data), 65_521):
+        output = rtu.receive_data(data[start : start + 65_521])
+    assert output == struct.pack("<BBHH", 0x68, 4, 1, 70_000 % 32768 << 1)
+    assert [reading.value for reading in rtu.list_readings("p")] == list(range(70_000))
+
+
+@pytest.mark.parametrize("position", [INTERMEDIATE, OPEN, CLOSED, BAD])
+def test_a_double_point_keeps_its_four_states_and_has_no_overflow_flag(position):
+    rtu = Rtu()
+    rtu.send_asdu(3, bytes([position]))
+    assert rtu.get_newest("cb")[1:] == (position, 0)
+
+
+@pytest.mark.parametrize(("descriptor", "quality"), [(0x80, 1), (0x40, 2), (0x20, 4), (0x10, 2), (0x01, 16)])
+def test_quality_flags_are_passed_on(descriptor, quality):
+    rtu = Rtu()
+    rtu.send_asdu(1, bytes([descriptor | 1]))
+    rtu.send_asdu(11, struct.pack("<hB", -7, descriptor), 2)
+    assert rtu.get_newest("cb")[1:] == (CLOSED, 0 if descriptor == 1 else quality)
+    assert rtu.get_newest("p")[1:] == (-7, quality)
+
+
+@pytest.mark.parametrize(
+    ("type_id", "element", "cause", "expected"),
+    [
+        (5, b"\x7e\0", 20, (-2, 0)),
+        (5, b"\x83\0", 20, (3, Quality.QUESTIONABLE)),
+        (9, b"\x00\xc0\0", 20, (-0.5, 0)),
+        (21, b"\x01\x40", 20, (0.5 + 2**-15, 0)),
+        (13, struct.pack("<fB", 1.5, 0), 20 | 0x80, (1.5, Quality.TEST)),
+        (13, struct.pack("<fB", float("inf"), 0), 20, (0, Quality.INVALID)),
+        (14, struct.pack("<fB3x", 1.5, 0), 3, (1.5, Quality.CLOCK_UNSYNCHRONIZED)),
+        (35, struct.pack("<hB", 300, 0) + encode_time("2027-01-08 12:00:00"), 3, (300, 0)),
+    ],
+)
+def test_measured_values_are_decoded(type_id, element, cause, expected):
+    rtu = Rtu()
+    rtu.send_asdu(type_id, element, 2, cause)
+    assert rtu.get_newest("p")[1:] == expected
+
+
+def test_a_sequence_of_elements_has_consecutive_addresses_and_counters_are_skipped():
+    rtu = Rtu()
+    data = rtu.create_frame(15, bytes(5)) + rtu.create_frame(11, struct.pack("<hBhB", 1, 0, 2, 0), 2, qualifier=0x82)
+    for index in range(len(data)):
+        rtu.receive_data(data[index : index + 1])
+    assert (rtu.get_value("p"), rtu.get_value("q"), rtu.session.skipped_count) == (1, 2, 1)
+
+
+def test_the_end_of_initialization_voids_only_that_station_and_is_followed_by_an_interrogation():
+    rtu = Rtu(["cb,g,1,1", "cb-2,g,1,2"])
+    for station in (1, 2):
+        rtu.send_asdu(3, b"\x02", station=station)
+        rtu.end_interrogation(station)
+    rtu.send_asdu(70, b"\0", 0, 4, 2)
+    assert (rtu.get_value("cb"), rtu.get_value("cb-2")) == (CLOSED, None)
+    assert INTERROGATION in rtu.advance_time(0.5)
+
+
+@pytest.mark.parametrize("is_refused", [True, False])
+def test_a_station_that_refuses_or_ignores_an_interrogation_is_voided(is_refused):
+    rtu = Rtu(poll_interval_s=0)
+    rtu.send_asdu(3, b"\x02")
+    assert INTERROGATION in rtu.end_interrogation()
+    assert rtu.get_value("cb") == CLOSED
+    if is_refused:
+        rtu.end_interrogation(cause=0x40 | 46)
+    for _ in range(0 if is_refused else 2):
+        assert TEST_ACTIVATION in rtu.advance_time(1.1)
+        rtu.receive_data(TEST_CONFIRMATION)
+    assert rtu.get_value("cb") is None
+
+
+def test_data_does_not_replace_the_answer_to_a_test_frame():
+    rtu = Rtu()
+    assert rtu.receive_data(TEST_ACTIVATION) == TEST_CONFIRMATION
+    assert rtu.advance_time(1) == TEST_ACTIVATION
+    rtu.advance_time(1.9)
+    rtu.send_asdu(3, b"\x02")
+    with pytest.raises(DeviceError, match="TESTFR is unanswered"):
+        rtu.advance_time(0.2)
+
+
+def test_data_that_waited_through_a_pause_is_not_stamped_as_new():
+    rtu = Rtu()
+    rtu.now_us += 10_000_000
+    with pytest.raises(DeviceError):
+        rtu.send_asdu(3, b"\x02")
+    assert rtu.list_readings("cb") == []
+
+
+@pytest.mark.parametrize(
+    ("frame", "message"),
+    [
+        ("690e 0000 0000 0301 1400 0100 010000 02", "starts with"),
+        ("680e 0200 0000 0301 1400 0100 010000 02", r"N\(S\)=1"),
+        ("680e 0000 0400 0301 1400 0100 010000 02", r"N\(R\)=2"),
+        ("680e 0000 0000 0302 1400 0100 010000 02", "cannot have"),
+        ("680f 0000 0000 0301 1400 0100 010000 0200", "cannot have"),
+        ("6806 0000 0000 0301", "control field"),
+        ("6804 1300 0000", "unexpected"),
+    ],
+)
+def test_a_malformed_frame_ends_the_session_without_a_value(frame, message):
+    rtu = Rtu()
+    with pytest.raises(DeviceError, match=message):
+        rtu.receive_data(bytes.fromhex(frame))
+    assert rtu.list_readings("cb") == []
+
+
+@settings(deadline=None, derandomize=True, max_examples=1000)
+@given(st.integers(0, 127), st.integers(0, 255), st.integers(0, 255), st.binary(max_size=30), st.binary(max_size=20))
+def test_any_input_gives_only_a_device_error_and_no_other_request(type_id, qualifier, cause, element, suffix):
+    rtu = Rtu(poll_interval_s=0)
+    with contextlib.suppress(DeviceError):
+        rtu.session.receive_data(rtu.create_frame(type_id, element, 1, cause, 1, qualifier) + suffix, rtu.now_us)
+    output = rtu.take_output()
+    while output:
+        assert output[6 : 2 + output[1]] in (b"", INTERROGATION)
+        output = output[2 + output[1] :]

@@ -1,0 +1,210 @@
+"""The freshness and quality rules that all protocols share."""
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from gridtwin.connectors.config import Iec104Device
+from gridtwin.connectors.rules import UNMAPPED
+from gridtwin.connectors.samples import (
+    ALL_STATIONS,
+    HAS_INVALID_TIME,
+    HAS_TIME,
+    IS_POLLED,
+    SAMPLES,
+    SampleKind,
+    create_key,
+)
+from gridtwin.model.sensors import Quality
+from tests.connectors.harness import BAD, CLOSED, OPEN, Connection
+
+BREAKER, POWER = 1, 2
+
+
+class Station(Connection):
+    def __init__(self, rows=("cb,g,1", "p,g,2"), columns="sensor_id,gateway_id,address", **options):
+        super().__init__(Iec104Device(name="d", host="h", **options), rows, columns)
+        self.now_us += 100_000_000
+
+    def send_sample(self, address, value, age_s=None, quality=0, flags=0, kind=None):
+        self.now_us += 1000
+        kind = (SampleKind.DOUBLE if address == BREAKER else SampleKind.ANALOG) if kind is None else kind
+        time_us, flags = self.now_us - round((age_s or 0) * 1e6), flags | (0 if age_s is None else HAS_TIME)
+        SAMPLES[0] = create_key(1, address), time_us, value, kind, quality, flags
+        self.points.add_samples(1)
+        return time_us
+
+    def send_snapshot(self, values, time_us=None):
+        self.now_us += 1000
+        self.points.begin_snapshot(1)
+        for address, value in values.items():
+            age_s = None if time_us is None else (self.now_us + 1000 - time_us) / 1e6
+            self.send_sample(address, value, age_s, flags=IS_POLLED)
+        self.points.finish_snapshot(1)
+
+    def wait(self, duration_s):
+        self.now_us += round(duration_s * 1e6)
+        self.points.expire_points()
+
+
+@pytest.fixture
+def station():
+    station = Station()
+    station.send_snapshot({BREAKER: CLOSED, POWER: 50})
+    station.wait(1)
+    return station
+
+
+def test_an_event_keeps_its_time_and_nothing_is_repeated_on_a_timer(station):
+    time_us = station.send_sample(BREAKER, OPEN, age_s=0.25)
+    station.wait(20)
+    assert station.list_readings("cb")[1:] == [(time_us, OPEN, 0)]
+    assert len(station.list_readings("p")) == 1
+
+
+def test_a_loss_is_dated_back_and_only_a_snapshot_ends_it(station):
+    station.points.declare_loss(ALL_STATIONS, Quality.COMMUNICATION_LOST, 500_000)
+    assert station.list_readings("cb")[1:] == [(station.now_us - 500_000, CLOSED, 8), (station.now_us, CLOSED, 8)]
+    station.wait(1)
+    station.points.declare_loss(ALL_STATIONS, Quality.COMMUNICATION_LOST, 0)  # The next connection.
+    time_us = station.send_sample(BREAKER, OPEN, age_s=0.5)
+    station.send_sample(POWER, 0, age_s=0.5)
+    assert (time_us, OPEN, 0) in station.list_readings("cb")
+    assert station.get_value("cb") is station.get_value("p") is None
+    station.send_sample(BREAKER, OPEN)
+    assert station.get_newest("cb").quality == Quality.CLOCK_UNSYNCHRONIZED
+    for _ in range(2):
+        station.send_snapshot({BREAKER: CLOSED, POWER: 50})
+    assert (station.get_value("cb"), station.get_value("p")) == (CLOSED, 50)
+
+
+@pytest.mark.parametrize(("age_s", "flags"), [(3600, 0), (4, 0), (-3600, 0), (0, HAS_INVALID_TIME)])
+def test_a_change_with_an_unusable_time_voids_the_earlier_value(station, age_s, flags):
+    station.send_sample(BREAKER, OPEN, age_s, flags=flags)
+    station.send_sample(POWER, 0, age_s, flags=flags)
+    assert station.get_value("cb") is station.get_value("p") is None
+    assert station.points.needs_snapshot
+    station.send_snapshot({BREAKER: OPEN, POWER: 0})
+    assert (station.get_value("cb"), station.get_value("p")) == (OPEN, 0)
+
+
+def test_device_times_can_be_ignored():
+    station = Station(use_device_time=False)
+    station.send_snapshot({BREAKER: CLOSED, POWER: 50})
+    station.send_sample(BREAKER, OPEN, age_s=3600)
+    assert station.get_newest("cb") == (station.now_us, OPEN, 0)
+
+
+def test_a_trip_from_a_slightly_slow_clock_replaces_the_snapshot(station):
+    station.send_snapshot({BREAKER: CLOSED, POWER: 50})
+    station.send_sample(BREAKER, OPEN, age_s=0.05)
+    assert station.get_value("cb") == OPEN
+
+
+def test_a_snapshot_that_an_event_has_overtaken_restores_nothing(station):
+    station.points.begin_snapshot(1)
+    station.send_sample(BREAKER, OPEN, age_s=0)
+    station.send_sample(POWER, 0, age_s=0)
+    station.send_sample(BREAKER, CLOSED, flags=IS_POLLED)
+    station.send_sample(POWER, 50, flags=IS_POLLED)
+    assert (station.get_value("cb"), station.get_value("p")) == (None, 0)
+    assert station.points.needs_snapshot
+
+
+def test_a_cached_position_from_before_a_trip_is_not_trusted(station):
+    time_us = station.send_sample(BREAKER, OPEN, age_s=0)
+    station.send_snapshot({BREAKER: CLOSED}, time_us - 500_000)
+    assert station.get_value("cb") is None
+
+
+def test_a_flag_applies_at_once_whatever_its_time(station):
+    time_us = station.send_sample(BREAKER, CLOSED, age_s=0)
+    station.wait(10)
+    station.send_sample(BREAKER, CLOSED, (station.now_us + 1000 - time_us) / 1e6, Quality.QUESTIONABLE)
+    assert station.get_value("cb") is None
+    assert [reading.quality for reading in station.list_readings("cb") if reading.time_us == time_us] == [0]
+
+
+def test_repeated_old_times_refresh_nothing_and_void_the_breakers(station):
+    time_us = station.send_sample(POWER, 51, age_s=0)
+    for _ in range(3):
+        station.wait(1.5)
+        station.send_snapshot({BREAKER: CLOSED, POWER: 51}, time_us)
+    assert max(reading.time_us for reading in station.list_readings("p") if not reading.quality) == time_us
+    assert station.get_value("cb") is station.get_value("p") is None
+    station.send_sample(POWER, 52, age_s=0)
+    station.send_snapshot({BREAKER: CLOSED, POWER: 52})
+    assert (station.get_value("cb"), station.get_value("p")) == (CLOSED, 52)
+
+
+def test_a_front_end_that_repeats_one_station_without_times_loses_only_that_gateway():
+    station = Station(["cb,g,1", "p,g,2", "q,other,3"])
+    for step in range(17):
+        station.wait(2)
+        station.send_snapshot({BREAKER: CLOSED, POWER: 50, 3: step})
+    assert [station.get_value(name) for name in ("cb", "p", "q")] == [None, None, 16]
+
+
+def test_a_point_that_is_no_longer_sent_is_voided():
+    station = Station(["cb,g,1", "p,g,2", "cyclic,g,3"])
+    station.send_snapshot({BREAKER: CLOSED, POWER: 50})
+    station.send_sample(3, 7)
+    station.send_snapshot({})
+    assert [station.get_value(name) for name in ("cb", "p", "cyclic")] == [None, None, 7]
+    station.wait(63)
+    assert station.get_value("cyclic") is None
+
+
+@pytest.mark.parametrize(
+    ("row", "kind", "value", "expected"),
+    [
+        ("x,g,5,0.5,-1,", SampleKind.ANALOG, 10, 4),
+        ("x,g,5,,,yes", SampleKind.ANALOG, 10, -10),
+        ("x,g,5,1e30,,", SampleKind.ANALOG, 1e30, None),
+        ("x,g,5,,,", SampleKind.ANALOG, np.nan, None),
+        ("x,g,5,,,", SampleKind.DOUBLE, CLOSED, 1),
+        ("x,g,5,,,", SampleKind.DOUBLE, BAD, None),
+        ("cb,g,5,,,", SampleKind.SINGLE, 1, CLOSED),
+        ("cb,g,5,,,true", SampleKind.SINGLE, 1, OPEN),
+        ("cb,g,5,,,1", SampleKind.DOUBLE, OPEN, CLOSED),
+        ("cb,g,5,,,1", SampleKind.DOUBLE, BAD, BAD),
+        ("cb,g,5,,,", SampleKind.ANALOG, 2, None),
+    ],
+)
+def test_values_are_converted(row, kind, value, expected):
+    station = Station([row], "sensor_id,gateway_id,address,scale,offset,invert")
+    station.send_sample(5, value, flags=IS_POLLED, kind=kind)
+    assert station.get_value(row.split(",")[0]) == expected
+
+
+def test_one_address_can_feed_several_gateways_and_others_are_counted():
+    station = Station(["cb-a,g,1", "cb-b,other,1"])
+    station.send_snapshot({BREAKER: OPEN, 0: 1, 9: 1})
+    assert station.get_value("cb-a") == station.get_value("cb-b") == OPEN
+    assert station.points.outcome_counts[UNMAPPED] == 2
+
+
+@settings(deadline=None, derandomize=True, max_examples=300)
+@given(
+    st.sampled_from([None, 0, 0.2, 2.5, 10, 3600, -0.5, -3600]),
+    st.lists(st.sampled_from(["operate", "poll", "overtaken poll", "outage", "wait"]), max_size=12),
+)
+def test_a_trusted_position_is_the_true_one_for_any_clock_error(age_s, steps):
+    station, position = Station(), CLOSED
+    for step in steps:
+        station.wait(0.01 if step != "wait" else 1.5)
+        earlier = position
+        position = OPEN + CLOSED - position if step not in ("poll", "wait") else position
+        if step == "poll":
+            station.send_snapshot({BREAKER: position})
+        elif step == "outage":  # The event is lost.
+            station.points.declare_loss(ALL_STATIONS, Quality.COMMUNICATION_LOST, 0)
+        elif step == "overtaken poll":
+            station.points.begin_snapshot(1)
+            station.send_sample(BREAKER, position, age_s)
+            station.send_sample(BREAKER, earlier, flags=IS_POLLED)
+        elif step == "operate":
+            station.send_sample(BREAKER, position, age_s)
+        assert station.get_value("cb") in (None, position)
+        assert step != "poll" or station.get_value("cb") == position
