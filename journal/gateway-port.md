@@ -24,7 +24,7 @@ That leaves about 37 microseconds per batch, or 2.2 cores for the storm. About h
 acknowledgement, which on loopback includes waking the gateway's process. Validation is one kernel call per group and
 costs 0.02 cores per shard. I expected Python to dominate; it is a fifth.
 
-| Whole node, one shard of the storm (`experiments/measure_ingest.py`) | Cores of three nodes | Frame wait p50 / p99, ms | Acknowledgement p99, ms |
+| Whole node, one shard of the storm (the predecessor of `experiments/log_shard/measure_shard.py`) | Cores of three nodes | Frame wait p50 / p99, ms | Acknowledgement p99, ms |
 |---|---|---|---|
 | Group commit every 10 ms | 2.83 | 14.1 / 32.7 | 200 |
 | Every 20 ms (chosen) | 2.48 | 11.1 / 30.1 | 184 |

@@ -120,7 +120,9 @@ async def test_a_timeout_that_slow_nodes_have_lengthened_does_not_delay_leaving_
 
 def test_a_silence_that_has_ended_lengthens_the_timeout_for_a_while():
     owner = SimpleNamespace(get_response_wait_s=lambda now_s: owner.wait_s, get_silence_s=lambda now_s: owner.wait_s)
-    link = Link(owner, AddressBook([Address("127.0.0.1", port) for port in (1, 2, 3)]), lambda address: None, 0.2)
+    link = Link(
+        owner, "live", AddressBook([Address("127.0.0.1", port) for port in (1, 2, 3)]), lambda address: None, 0.2
+    )
     link.connection, link._timeout_s = object(), 3.0
 
     def needs_switch(now_s, wait_s):
@@ -136,7 +138,7 @@ def test_a_silence_that_has_ended_lengthens_the_timeout_for_a_while():
 @pytest.mark.parametrize("is_waiting_for_credit", [False, True])
 async def test_a_late_acknowledgement_from_an_earlier_replica_counts(shard, monkeypatch, is_waiting_for_credit):
     if is_waiting_for_credit:
-        monkeypatch.setattr("gridtwin.client.gateway_delivery.MAX_LIVE_AGE_S", 0.1)
+        monkeypatch.setattr("gridtwin.client.gateway_channel.MAX_LIVE_AGE_S", 0.1)
         monkeypatch.setattr("gridtwin.ingest.admission.MAX_REPLAY_PENDING_BYTES", 0)
     for log in shard.logs:
         log.is_stalled = True
@@ -343,7 +345,7 @@ async def test_a_change_with_a_future_time_ends_the_use_of_the_previous_position
 
 
 async def test_only_the_newest_batches_are_resent_after_leaving_a_slow_replica(shard, monkeypatch):
-    monkeypatch.setattr("gridtwin.client.gateway_delivery.MAX_LIVE_AGE_S", TIMEOUT_S)
+    monkeypatch.setattr("gridtwin.client.gateway_channel.MAX_LIVE_AGE_S", TIMEOUT_S)
     for log in shard.logs:
         log.is_stalled = True
     client = shard.create_client(flush_interval_s=None)
@@ -365,7 +367,8 @@ async def test_only_the_newest_batches_are_resent_after_leaving_a_slow_replica(s
 
 def test_a_link_that_becomes_slow_but_is_not_full_carries_every_flush(monkeypatch):
     clock = SimpleNamespace(monotonic=lambda: now_s)
-    monkeypatch.setattr("gridtwin.client.gateway_delivery.time", clock)
+    for module in ("gateway_channel", "gateway_delivery"):
+        monkeypatch.setattr(f"gridtwin.client.{module}.time", clock)
     callbacks = Callbacks(None, None, None, print, print, print, GatewayClock(get_system_time_us, 1.0, True))
     delivery = Delivery(AddressBook([Address("127.0.0.1", 1)]), lambda _: None, None, callbacks)
     live = delivery.live
@@ -448,7 +451,7 @@ async def test_a_refused_encoded_batch_is_a_gap_unless_it_is_submitted_again(sha
 
 
 async def test_a_queue_on_the_uplink_keeps_the_replay_in_flight_small(shard, monkeypatch):
-    monkeypatch.setattr("gridtwin.client.gateway_delivery.read_queue_delay_s", lambda _: 0.5, raising=False)
+    monkeypatch.setattr("gridtwin.client.gateway_replay.read_queue_delay_s", lambda _: 0.5)
     in_flight_bytes, backlog = [], CountingBacklog(90_000)
 
     def record_in_flight(batch):

@@ -97,7 +97,7 @@ async def test_a_slow_clock_adds_no_repetition_to_a_resent_position(shard):
 def gateway_machine(monkeypatch):
     """`offset_s` moves the gateway's clock together with its monotonic clock, as a drift, a slew or a pause does."""
     machine = AdjustableClock()
-    for module in ("gateway_clock", "gateway_link"):
+    for module in ("gateway_clock", "gateway_connection"):
         monkeypatch.setattr(
             f"gridtwin.client.{module}.get_monotonic_time_us",
             lambda: get_monotonic_time_us() + round(machine.offset_s * 1e6),

@@ -3,7 +3,6 @@
 import asyncio
 import math
 import random
-import socket
 import ssl
 import time
 from collections.abc import Callable
@@ -12,11 +11,11 @@ from typing import Protocol, cast
 import structlog
 
 from gridtwin.client.gateway_addresses import AddressBook
-from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError, create_error
-from gridtwin.model.times import get_monotonic_time_us
+from gridtwin.client.gateway_connection import Connection
+from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.protocol import gateway as wire
-from gridtwin.protocol.gateway import MessageType
-from gridtwin.protocol.gateway_tls import TlsLayer, has_handshake_backlog
+from gridtwin.protocol.gateway_sockets import configure_socket
+from gridtwin.protocol.gateway_tls import TlsLayer, has_handshake_backlog, take_optional_handshake_turn
 from gridtwin.runtime.config import REPLICA_COUNT, Address
 
 HANDSHAKE_TIMEOUT_S = 30.0
@@ -36,6 +35,17 @@ silence. A gateway's voltages turn unknown once it is 1 s late."""
 SILENCE_HALF_LIFE_S = 10.0
 TIMEOUT_DECAY = 0.997
 """For each tick without a timeout."""
+STANDBY_DELAY_S = 1.0
+STANDBY_DELAY_FACTOR = 2.0
+"""A standby connection opens after this multiple of the last handshake's duration, if that is longer. So it does not
+compete with the first handshakes of a reconnection storm."""
+LOST_STANDBY_DELAY_S = 5.0
+"""While one replica is down, the shard needs both others, so a new standby connection is not urgent."""
+MAX_STANDBY_DELAY_S = 20.0
+"""Each failed attempt doubles the delay up to this. The actual delay is one to three times as long."""
+MOVE_TIMEOUT_S = 5.0
+MAX_MOVE_DELAY_S = 0.3
+"""A move waits this long for a moment without batches in flight, which would have to be sent twice."""
 
 SslContextSource = Callable[[Address], ssl.SSLContext | None]
 
@@ -59,6 +69,11 @@ class LinkOwner(Protocol):
 
     def handle_control(self, message: wire.Refusal | wire.Rejection | wire.Credit) -> None: ...
 
+    def has_batches_in_flight(self) -> bool: ...
+
+    def is_prompt(self) -> bool:
+        """Return whether this process runs its ticks on time, and the last acknowledgement had its usual delay."""
+
     def get_response_wait_s(self, now_s: float) -> float:
         """Return for how long the oldest expected response has been outstanding, or 0."""
 
@@ -66,110 +81,25 @@ class LinkOwner(Protocol):
         """Return for how long a response has been outstanding without any other arriving, or 0."""
 
 
-class _Connection(asyncio.Protocol):
-    def __init__(self, link: "Link", address: Address) -> None:
-        self.address = address
-        self.is_responsive = True
-        self.retry_time_s = 0.0
-        """Until when this node has said that it is unavailable."""
-        self.transport: asyncio.Transport
-        self.greeting: asyncio.Future[wire.Welcome | wire.Redirect | GridtwinError]
-        self.greeting = asyncio.get_running_loop().create_future()
-        self.socket: socket.socket | None = None
-        self._link = link
-        self._welcome: wire.Welcome | None = None
-        self._requested_at_us: int | None = None
-        """The monotonic time of the Hello or ClockRequest that awaits its answer."""
-        self._splitter = wire.MessageSplitter(wire.MAX_RESPONSE_SIZE)
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self.transport = cast(asyncio.Transport, transport)
-        self._requested_at_us = get_monotonic_time_us()
-        self.transport.write(wire.encode_control(self._link.owner.create_hello()))
-
-    def request_cluster_time(self) -> None:
-        if self._requested_at_us is None:
-            self._requested_at_us = get_monotonic_time_us()
-            self.transport.write(wire.encode_control(wire.ClockRequest(self._link.owner.read_gateway_time_us())))
-
-    def get_clock_wait_s(self) -> float:
-        """Return for how long a request for the cluster clock has been outstanding, or 0."""
-        return 0.0 if self._requested_at_us is None else (get_monotonic_time_us() - self._requested_at_us) / 1e6
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        self._fail(UnavailableError(f"the connection closed ({exc or 'by the log node'})", 0.0))
-
-    def data_received(self, data: bytes) -> None:
-        if len(data) == wire.ACKNOWLEDGEMENT.size and not self._splitter.buffered_size:
-            size, message_type, _, batch_id = wire.ACKNOWLEDGEMENT.unpack(data)
-            if size == len(data) and message_type == _ACKNOWLEDGEMENT and self._link.connection is self:
-                self._link.owner.handle_acknowledgement(batch_id)
-                return
-        self.is_responsive = True
-        try:
-            for message in self._splitter.split_messages(data):
-                self._handle_message(message)
-        except InvalidInputError as error:
-            self._fail(UnavailableError(f"the response is not the gateway protocol: {error}"))
-
-    def _handle_message(self, message: bytes) -> None:
-        owner, message_type = self._link.owner, message[4]
-        if message_type == MessageType.FAILURE:
-            failure = wire.decode_control(message, wire.Failure)
-            self._fail(create_error(failure.code, failure.message, failure.retry_after_ms / 1000))
-        elif self._welcome is None and not self.greeting.done():
-            if message_type == MessageType.REDIRECT:
-                self.greeting.set_result(wire.decode_control(message, wire.Redirect))
-            else:
-                self._welcome = wire.decode_control(message, wire.Welcome)
-                self._handle_cluster_time(self._welcome.time_us)
-        elif message_type == MessageType.CLOCK_RESPONSE:
-            self._handle_cluster_time(wire.decode_control(message, wire.ClockResponse).time_us)
-        elif message_type == MessageType.ACKNOWLEDGEMENT and len(message) == wire.ACKNOWLEDGEMENT.size:
-            owner.handle_acknowledgement(wire.ACKNOWLEDGEMENT.unpack(message)[3])
-        elif message_type == MessageType.REFUSAL:
-            owner.handle_control(wire.decode_control(message, wire.Refusal))
-        elif message_type == MessageType.REJECTION:
-            owner.handle_control(wire.decode_control(message, wire.Rejection))
-        elif message_type == MessageType.MEMBERSHIP:
-            membership = wire.decode_control(message, wire.Membership)
-            self._link.record_members(membership.replicas, membership.fallbacks)
-        elif message_type == MessageType.CREDIT and self._link.connection is self:
-            owner.handle_control(wire.decode_control(message, wire.Credit))
-
-    def _handle_cluster_time(self, time_us: int | None) -> None:
-        requested_at_us, self._requested_at_us = self._requested_at_us, None
-        if requested_at_us is None or self._welcome is None:
-            return
-        if time_us is None:
-            self._fail(UnavailableError("the log node's clock differs from the gateway's, and it cannot verify it"))
-            return
-        self._link.owner.record_cluster_time(time_us, requested_at_us)
-        if not self.greeting.done():
-            self.greeting.set_result(self._welcome)
-
-    def _fail(self, error: GridtwinError) -> None:
-        if not self.greeting.done():
-            self.greeting.set_result(error)
-        self.transport.abort()
-        self._link.handle_loss(self, error)
-
-
-_ACKNOWLEDGEMENT = int(MessageType.ACKNOWLEDGEMENT)
-
-
 class Link:
     """The owner calls `handle_tick` every few milliseconds while the link is open.
 
-    When every replica is slow, TLS handshakes prolong that. So a link keeps the connections that it leaves, and those
-    that it no longer needs when they open, and doubles its timeout with each switch.
+    When a replica fails, the TLS handshakes of all its gateways would take seconds. So the live link opens a standby
+    connection in advance, keeps the connections that it leaves, and doubles its timeout with each switch. It follows a
+    node's Move only once the other node has answered. See journal/one-writer.md.
     """
 
     def __init__(
-        self, owner: LinkOwner, address_book: AddressBook, get_ssl_context: SslContextSource, timeout_s: float
+        self,
+        owner: LinkOwner,
+        channel: wire.Channel,
+        address_book: AddressBook,
+        get_ssl_context: SslContextSource,
+        timeout_s: float,
     ) -> None:
         self.owner = owner
-        self.connection: _Connection | None = None
+        self._is_live = channel == "live"
+        self.connection: Connection | None = None
         self.is_open = False
         self.is_settled = False
         """While this holds and no response is outstanding, the link needs no ticks."""
@@ -184,18 +114,25 @@ class Link:
         self._adopt_primary_addresses()
         self._get_ssl_context = get_ssl_context
         self._min_timeout_s = self._timeout_s = timeout_s * random.uniform(1.0, 1.25)
-        self._standbys: dict[Address, _Connection] = {}
+        self._standbys: dict[Address, Connection] = {}
         self._attempts: dict[asyncio.Task[None], Address] = {}
         self._attempt_count = 0
         self._next_attempt_s = 0.0
         self._switch_time_s = float("-inf")
         self._must_switch = False
+        self._standby_delay_s, self._next_standby_s = STANDBY_DELAY_S, math.inf
+        self._move: tuple[Connection, float] | None = None
+        """The standby that is to be used once it has answered, and when that was requested."""
+        self._move_target: Address | None = None
+        """Of a Move for which the link had no connection."""
         self._silence_s = self._peak_silence_s = self._peak_time_s = 0.0
 
     def open(self, delay_s: float = 0.0) -> None:
         if not self.is_open:
             self.is_open = True
             self._adopt_primary_addresses()
+            if not self._is_live:  # The writer has the live batches, so the other replicas have more CPU to spare.
+                self.addresses.sort(key=self._address_book.is_writer)
             self._attempt_count, self._next_fallback_s = 0, math.inf
             self._next_attempt_s = time.monotonic() + delay_s
             self.handle_tick(time.monotonic())
@@ -212,6 +149,16 @@ class Link:
         if self.connection is not None:
             self.connection.retry_time_s = max(self.connection.retry_time_s, retry_time_s)
         self._must_switch, self.is_settled = True, False
+
+    def request_move(self, address: Address) -> None:
+        """Use the node that advertises `address` once it answers. Without a connection, open one for later."""
+        now_s, self.is_settled = time.monotonic(), False
+        target = next((item for item in self._list_other_standbys() if item.node_address == address), None)
+        if target is None and (self._list_unused_addresses() or len(self.addresses) == 1):
+            self._move_target = address
+        elif target is not None and self._move is None and target.retry_time_s <= now_s:
+            self._move = target, now_s
+            target.request_cluster_time()
 
     def record_members(self, replicas: list[Address], fallbacks: list[Address]) -> None:
         self._address_book.record_members(replicas, fallbacks)
@@ -231,17 +178,62 @@ class Link:
             self._attempt_count, self._next_attempt_s = 0, now_s
         if not self.is_settled:
             self._timeout_s = max(self._min_timeout_s, self._timeout_s * TIMEOUT_DECAY)
-            self.is_settled = self._timeout_s == self._min_timeout_s
+            if self._move is not None:
+                self._advance_move(self._move[0], now_s - self._move[1], now_s)
+            is_prepared = self._prepare_standby(now_s) and self._move is None
+            self.is_settled = is_prepared and self._timeout_s == self._min_timeout_s
 
-    def handle_loss(self, connection: _Connection, error: GridtwinError) -> None:
+    def handle_loss(self, connection: Connection, error: GridtwinError) -> None:
         is_in_use = connection is self.connection
         if is_in_use:
             self.error = error
             self._leave_connection()
         if self._standbys.get(connection.address) is connection:
             del self._standbys[connection.address]
+            self.is_settled, self._standby_delay_s = False, max(self._standby_delay_s, LOST_STANDBY_DELAY_S)
+            self._schedule_standby(time.monotonic())
         if is_in_use:
             self.handle_tick(time.monotonic())
+
+    def _schedule_standby(self, now_s: float) -> None:
+        self._next_standby_s = now_s + min(self._standby_delay_s, MAX_STANDBY_DELAY_S) * random.uniform(1.0, 3.0)
+
+    def _list_other_standbys(self) -> list[Connection]:
+        """Return the standby connections to other nodes than the present one."""
+        present = self.connection and self.connection.node_address
+        return [standby for standby in self._standbys.values() if standby.node_address != present]
+
+    def _list_unused_addresses(self) -> list[Address]:
+        used = {*self._attempts.values(), *self._standbys, self.connection and self.connection.address}
+        return [address for address in self.addresses if address not in used]
+
+    def _prepare_standby(self, now_s: float) -> bool:
+        """Return whether the link has the standby connection that it needs."""
+        assert self.connection is not None
+        assert self.connection.welcome is not None
+        replicas, standbys = self.connection.welcome.replicas, self._list_other_standbys()
+        if not self._is_live or len(replicas) < 2 or (standbys and self._move_target is None):
+            return True
+        # A handshake that is not urgent must not take CPU time from a process or a node that is short of it.
+        if now_s < self._next_standby_s or self._attempts or not self.owner.is_prompt():
+            return False
+        addresses, target = self._list_unused_addresses(), self._move_target or replicas[0]
+        if target not in addresses or (self._standby_delay_s >= MAX_STANDBY_DELAY_S and not standbys):
+            # Behind proxies, only the Welcome tells which node has an address.
+            target = random.choice(addresses or self.addresses)
+        if self._get_ssl_context(target) is None or take_optional_handshake_turn(now_s):
+            self._spawn_attempt(target)
+            self._standby_delay_s, self._move_target = min(2 * self._standby_delay_s, MAX_STANDBY_DELAY_S), None
+            self._schedule_standby(now_s)
+        return False
+
+    def _advance_move(self, target: Connection, waited_s: float, now_s: float) -> None:
+        if self._standbys.get(target.address) is not target:
+            self._move = None
+        elif target.get_clock_wait_s() > MOVE_TIMEOUT_S:
+            target.transport.abort()  # The other side may have forgotten the connection.
+        elif not target.get_clock_wait_s() and (waited_s > MAX_MOVE_DELAY_S or not self.owner.has_batches_in_flight()):
+            self._adopt_connection(self._standbys.pop(target.address), now_s, is_move=True)
 
     def _needs_switch(self, now_s: float) -> bool:
         if self.connection is None or self._must_switch:
@@ -264,21 +256,21 @@ class Link:
     def _lengthen_timeout(self) -> None:
         self._timeout_s = min(2 * self._timeout_s, MAX_TIMEOUT_FACTOR * self._min_timeout_s)
 
-    def _leave_connection(self) -> None:
-        connection, self.connection, self.is_settled = self.connection, None, False
+    def _leave_connection(self, is_move: bool = False) -> None:
+        connection, self.connection, self.is_settled, self._move = self.connection, None, False, None
         if connection is not None:
-            connection.is_responsive = self._must_switch  # A node that refuses batches is not silent.
+            connection.is_responsive = is_move or self._must_switch  # A node that refuses batches is not silent.
             self._keep_standby(connection)
             self.owner.handle_disconnection()
 
-    def _keep_standby(self, connection: _Connection) -> None:
+    def _keep_standby(self, connection: Connection) -> None:
         if (earlier := self._standbys.get(connection.address)) is not None:
             earlier.transport.abort()
         self._standbys[connection.address] = connection
 
     def _adopt_primary_addresses(self) -> None:
         if set(addresses := self._address_book.get_primary_addresses()) != set(self.addresses):
-            self.addresses = random.sample(addresses, len(addresses))
+            self.addresses = random.sample(addresses, len(addresses))  # That spreads the first handshakes.
 
     def _attempt_fallbacks(self, now_s: float) -> None:
         """These attempts run beside those with the primary addresses, and never delay them."""
@@ -292,7 +284,10 @@ class Link:
             self._next_fallback_s = now_s + FALLBACK_INTERVAL_S * random.uniform(0.5, 1.0)
         for address in addresses:
             if address not in self._attempts.values() and address not in self._standbys:
-                self._attempts[asyncio.create_task(self._run_attempt(address))] = address
+                self._spawn_attempt(address)
+
+    def _spawn_attempt(self, address: Address) -> None:
+        self._attempts[asyncio.create_task(self._run_attempt(address))] = address
 
     def _cancel_attempts(self) -> None:
         while self._attempts:
@@ -301,17 +296,19 @@ class Link:
     def _switch_replica(self, now_s: float) -> None:
         """Prefer a standby that has answered since it was left, then a replica without a connection."""
         available = [standby for standby in self._standbys.values() if standby.retry_time_s <= now_s]
+        responsive = [standby for standby in self._list_other_standbys() if standby in available]
+        responsive = [standby for standby in responsive if standby.is_responsive]
         if len(self.addresses) == 1:  # A load balancer may choose another replica for a new connection.
-            if available or not self._standbys:
+            if responsive and now_s - self._switch_time_s >= ATTEMPT_STAGGER_S:
+                self._adopt_connection(self._standbys.pop(responsive[0].address), now_s)
+            elif available or not self._standbys:
                 tasks = [task for task, address in self._attempts.items() if address == self.addresses[0]]
                 if len(tasks) >= REPLICA_COUNT:  # The oldest stays, in case every handshake is slow.
                     del self._attempts[tasks[1]]
                     tasks[1].cancel()
                 self._start_attempt(self.addresses[0], now_s)
             return
-        responsive = [standby for standby in available if standby.is_responsive]
-        used = {*self._attempts.values(), *self._standbys, self.connection and self.connection.address}
-        unused = [address for address in self.addresses if address not in used]
+        unused = self._list_unused_addresses()
         # After a refusal or a failed standby the third replica may be the only one that works.
         can_attempt = bool(unused) and self._attempt_count < len(self.addresses)
         if responsive and not (can_attempt and now_s - self._switch_time_s < ATTEMPT_STAGGER_S):
@@ -333,10 +330,10 @@ class Link:
             stagger_s = min(stagger_s, BALANCED_STAGGER_S * 2 ** min(self._attempt_count, 8))
         self._next_attempt_s = now_s + stagger_s * random.uniform(1.0, 1.5)
         self._attempt_count += 1
-        self._attempts[asyncio.create_task(self._run_attempt(address))] = address
+        self._spawn_attempt(address)
 
     async def _run_attempt(self, address: Address) -> None:
-        connection = _Connection(self, address)
+        connection, started_s = Connection(self, address), time.monotonic()
         greeting: wire.Welcome | wire.Redirect | GridtwinError
         try:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
@@ -346,6 +343,7 @@ class Link:
                     lambda: protocol, address.host, address.port
                 )
                 connection.socket = transport.get_extra_info("socket")
+                configure_socket(connection.socket)
                 greeting = await asyncio.shield(connection.greeting)
         except OSError as error:
             greeting = UnavailableError(f"log node {address} is unreachable: {error!r}", 0.0)
@@ -362,23 +360,28 @@ class Link:
             self.record_members(greeting.replicas, greeting.fallbacks if isinstance(greeting, wire.Welcome) else [])
         if isinstance(greeting, wire.Welcome) and not connection.transport.is_closing():
             if self._needs_switch(now_s):
+                self._standby_delay_s = max(STANDBY_DELAY_S, STANDBY_DELAY_FACTOR * (now_s - started_s))
                 self._adopt_connection(connection, now_s)
             else:
                 self._keep_standby(connection)
             return
         _abort_connection(connection)
-        if is_primary:
+        if is_primary and (self._attempt_count or self.connection is None):  # A standby's failure delays no switch.
             self._next_attempt_s = now_s + _get_backoff_s(0.01, self._attempt_count)
             if isinstance(greeting, GridtwinError):
                 self._record_failure(greeting, now_s)
 
-    def _adopt_connection(self, connection: _Connection, now_s: float) -> None:
-        if self.connection is not None:
+    def _adopt_connection(self, connection: Connection, now_s: float, is_move: bool = False) -> None:
+        if self.connection is not None and not is_move:
             self._lengthen_timeout()
             self._switch_time_s = now_s
         self._cancel_attempts()
-        self._leave_connection()
-        self.connection, self.error = connection, None
+        self._leave_connection(is_move)
+        # A node with an earlier sensor table would reject the readings of sensors that this one's has added.
+        for standby in [item for item in self._standbys.values() if item.table_hashes != connection.table_hashes]:
+            self._standbys.pop(standby.address).transport.abort()
+        self._schedule_standby(now_s)
+        self.connection, self.error, self._move_target = connection, None, None
         self._must_switch, self._attempt_count = False, 0
         self._next_fallback_s = math.inf
         self._next_attempt_s = now_s + _get_backoff_s(0.1, 0)
@@ -394,7 +397,7 @@ class Link:
         self.error = error
 
 
-def _abort_connection(connection: _Connection) -> None:
+def _abort_connection(connection: Connection) -> None:
     if hasattr(connection, "transport"):
         connection.transport.abort()
 

@@ -82,6 +82,8 @@ class GroupCollector:
     def __init__(self, committer: "Committer") -> None:
         self.scheduled_s = 0.0
         """When the present round of reading was due."""
+        self.active_connections: set[GatewayConnection] = set()
+        """Those with a batch since the caller last cleared this."""
         self._committer = committer
         self._connections: list[GatewayConnection] = []
         self._messages: list[bytes] = []
@@ -102,6 +104,7 @@ class GroupCollector:
         connections, messages = self._connections, self._messages
         if messages:
             self._connections, self._messages, self._size = [], [], 0
+            self.active_connections.update(connections)
             self._committer.commit_batches(connections, messages, min(self.scheduled_s, time.monotonic()))
 
 

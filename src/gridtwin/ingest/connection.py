@@ -59,6 +59,10 @@ class GatewayConnection(asyncio.Protocol):
         """Of the last ClockRequest for which this node has verified its own clock."""
         self.gateway_connections: list[GatewayConnection] = []
         """All that this gateway has to this node."""
+        self.active_s = -math.inf
+        """Roughly when the last live batch arrived."""
+        self.next_move_s, self.move_interval_s = math.inf, 1.0
+        """When the gateway may get a Move; never, unless its Hello accepts them."""
         self.write: Callable[[bytes], None] = _discard_message
         self.is_closing = False
         self._owner = owner

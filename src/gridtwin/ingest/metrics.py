@@ -15,3 +15,6 @@ COMMIT_SECONDS = Histogram(
     "From the scheduled time of a live group commit to its acknowledgement",
     buckets=(0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0),
 )
+ACTIVE_GATEWAYS = Gauge("gridtwin_ingest_active_gateways", "Gateways with a live batch in the last 0.25 s")
+PORT_LOAD = Gauge("gridtwin_ingest_load", "The fraction of time for which the node's event loop is busy")
+MOVES = Counter("gridtwin_ingest_moves", "Requests to gateways to use another replica")

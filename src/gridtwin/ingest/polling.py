@@ -14,6 +14,7 @@ from typing import Any
 
 import structlog
 
+from gridtwin.protocol.gateway_sockets import configure_socket
 from gridtwin.runtime.config import Address
 from gridtwin.runtime.connection_limits import ConnectionLimiter, compute_connection_limit
 
@@ -25,7 +26,6 @@ SLICE_S = 0.001
 MAX_WRITE_BUFFER_BYTES = 1 << 16
 LISTEN_BACKLOG = 4096
 ACCEPT_BATCH_SIZE = 64
-KEEPALIVE_IDLE_S = 15
 MAX_UNAUTHENTICATED_COUNT = 4096
 """In a reconnection storm, a node has fewer handshakes open than its shard has gateways."""
 
@@ -198,14 +198,6 @@ class SocketPoller:
             transport.protocol.connection_made(transport)
             self._unauthenticated.add_connection(connection, host, transport.abort)
             try:
-                _configure_socket(connection)
+                configure_socket(connection)
             except OSError as error:
                 transport.finish(error)
-
-
-def _configure_socket(connection: socket.socket) -> None:
-    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    if hasattr(socket, "TCP_KEEPIDLE"):
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_IDLE_S)
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 2)

@@ -42,6 +42,7 @@ class MessageType(IntEnum):
     CREDIT = 22
     MEMBERSHIP = 23
     CLOCK_RESPONSE = 24
+    MOVE = 25
 
 
 class SensorTable(msgspec.Struct, frozen=True):
@@ -81,6 +82,7 @@ class Hello(msgspec.Struct, frozen=True, omit_defaults=True):
     """From the same Welcome as `sensor_table_hash`, and checked like it."""
     restore_id: str | None = None
     """From a gateway without a sensor table: that of its first Welcome, or empty before it."""
+    accepts_moves: bool = False
 
     def __repr__(self) -> str:
         return f"Hello(gateway_id={self.gateway_id!r}, channel={self.channel!r})"
@@ -94,6 +96,7 @@ class Backlog(msgspec.Struct, frozen=True):
 
 class Welcome(msgspec.Struct, frozen=True, omit_defaults=True):
     replicas: list[Address]
+    """The first one usually has the live batches."""
     sensors: SensorTable | None = None
     sensor_table_hash: str | None = None
     address: Address | None = None
@@ -134,6 +137,12 @@ class Membership(msgspec.Struct, frozen=True):
 
     replicas: list[Address]
     fallbacks: list[Address] = []
+
+
+class Move(msgspec.Struct, frozen=True):
+    """The gateway should send its live batches to another replica, once that has answered. It may also stay."""
+
+    address: Address
 
 
 class Failure(msgspec.Struct, frozen=True):
@@ -192,6 +201,7 @@ Control = (
     | Credit
     | Membership
     | ClockResponse
+    | Move
 )
 ControlType = TypeVar("ControlType", bound=Control)
 _MESSAGE_TYPES = {message_type.name.title().replace("_", ""): message_type for message_type in MessageType}

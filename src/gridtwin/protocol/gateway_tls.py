@@ -13,11 +13,22 @@ from typing import Any, cast
 
 MAX_RECORD_SIZE = 16_384
 MAX_HANDSHAKE_BYTES = 1 << 20
+OPTIONAL_HANDSHAKE_INTERVAL_S = 0.03
 
 HANDSHAKE_THREAD_COUNT = min(4, os.cpu_count() or 1)
 
 _handshake_executor = ThreadPoolExecutor(HANDSHAKE_THREAD_COUNT, "tls-handshake")
 _unfinished_steps: set[Future[bool]] = set()
+_next_optional_handshake_s = 0.0
+
+
+def take_optional_handshake_turn(now_s: float) -> bool:
+    """Return whether this process may start a handshake that can wait. A process can have hundreds of clients."""
+    global _next_optional_handshake_s
+    is_due = now_s >= _next_optional_handshake_s and not _unfinished_steps
+    if is_due:
+        _next_optional_handshake_s = now_s + OPTIONAL_HANDSHAKE_INTERVAL_S
+    return is_due
 
 
 def has_handshake_backlog() -> bool:

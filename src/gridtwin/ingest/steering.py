@@ -1,0 +1,70 @@
+"""Measures the load of a log node's gateway port, and tells gateways to move as `balancing` decides."""
+
+import heapq
+import operator
+import time
+from collections.abc import Iterable
+
+from gridtwin.errors import UnavailableError
+from gridtwin.ingest import metrics
+from gridtwin.ingest.balancing import LoadBalancer
+from gridtwin.ingest.connection import GatewayConnection
+from gridtwin.log.entries import StreamKind
+from gridtwin.log.replica import Replica
+from gridtwin.log.writer_order import order_writer_first
+from gridtwin.protocol import gateway as wire
+from gridtwin.protocol.ingest import PortLoad
+
+STALL_S = 0.2
+"""A round of reading that is this late makes gateways leave."""
+MAX_INCOMPLETE_S = 1.0
+MAX_MOVE_INTERVAL_S = 8.0
+"""The interval between two Move messages on one connection doubles up to this, for a gateway that does not follow."""
+
+
+class GatewaySteering:
+    def __init__(self, name: str, replica: Replica) -> None:
+        self.balancer = LoadBalancer(name)
+        self._replica = replica
+        self._cpu_s = time.thread_time()
+        self._round_sum_s = self._max_round_s = 0.0
+
+    def record_round(self, duration_s: float) -> None:
+        """`duration_s` runs from the scheduled time of a round of reading to the end of its group commit."""
+        self._round_sum_s += duration_s
+        self._max_round_s = max(self._max_round_s, duration_s)
+
+    def steer_gateways(self, active: set[GatewayConnection], now_s: float, elapsed_s: float) -> PortLoad:
+        """`active` are the live connections with a batch in the last `elapsed_s`. Returns the report for the peers."""
+        cpu_s, self._cpu_s = self._cpu_s, time.thread_time()
+        # The rounds' durations also show a wait for a core.
+        load = max(self._cpu_s - cpu_s, self._round_sum_s) / elapsed_s
+        self.balancer.record_own_load(load, len(active), self._is_healthy(), elapsed_s)
+        self._round_sum_s = self._max_round_s = 0.0
+        for connection in active:
+            connection.active_s = now_s
+        members = {node.name: node for node in order_writer_first(self._replica.get_members(), self._replica.shard)}
+        if (plan := self.balancer.plan_moves(list(members), now_s)) is not None:
+            _send_moves(active, wire.Move(members[plan.target_name].public_address), plan.gateway_count, now_s)
+        metrics.PORT_LOAD.set(self.balancer.own.load)
+        metrics.ACTIVE_GATEWAYS.set(len(active))
+        return self.balancer.own
+
+    def _is_healthy(self) -> bool:
+        try:
+            self._replica.check_writable(StreamKind.LIVE)
+        except UnavailableError:
+            return False
+        return self._max_round_s < STALL_S and self._replica.is_complete(MAX_INCOMPLETE_S)
+
+
+def _send_moves(connections: Iterable[GatewayConnection], move: wire.Move, count: int, now_s: float) -> None:
+    message = wire.encode_control(move)
+    due = (connection for connection in connections if connection.next_move_s <= now_s)
+    for connection in heapq.nsmallest(count, due, key=operator.attrgetter("next_move_s")):
+        if now_s - connection.next_move_s > MAX_MOVE_INTERVAL_S:
+            connection.move_interval_s = 1.0
+        connection.next_move_s = now_s + connection.move_interval_s
+        connection.move_interval_s = min(2 * connection.move_interval_s, MAX_MOVE_INTERVAL_S)
+        connection.write(message)
+        metrics.MOVES.inc()
