@@ -5,7 +5,7 @@
 A log node must refuse what it cannot store without losing throughput, and must give replay only the capacity that live
 readings leave. In the prototype, unthrottled replay raised the p99 of live acknowledgements from 40 to 615 ms.
 
-Figures are from `experiments/measure_ingest.py`, with TLS and frame requests, on a shared machine. They are single runs.
+Figures are from the predecessor of `experiments/log_shard/measure_shard.py`, with TLS and frame requests, on a shared machine. They are single runs.
 
 ## Overload
 
