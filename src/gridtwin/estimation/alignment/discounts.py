@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, FloatArray, IndexArray, RecordArray
+from gridtwin.arrays import BoolArray, FloatArray, Int64Array, RecordArray
 from gridtwin.estimation.alignment import parameters
 from gridtwin.estimation.alignment.events import Operation
 from gridtwin.estimation.alignment.sensitivities import Surroundings
@@ -40,7 +40,7 @@ def compute_discounts(
     network: Surroundings,
     evidence: Evidence,
     is_live: BoolArray,
-    parts: IndexArray,
+    parts: Int64Array,
     operations: list[tuple[int, Operation]],
 ) -> FloatArray:
     """Return the variance to add to each reading. `is_live` and `parts` are by node; `operations` have their ages."""

@@ -7,32 +7,22 @@ but a fault. A reading is advanced by the mixture's mean, and gains its variance
 
 from collections.abc import Generator, Iterator
 from contextlib import contextmanager, nullcontext
-from dataclasses import dataclass, replace
-from functools import cached_property
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
 from scipy.special import expit
 
 from gridtwin.arrays import BoolArray, FloatArray, Int64Array, RecordArray
-from gridtwin.estimation.alignment import likelihood, parameters
-from gridtwin.estimation.alignment.likelihood import Fits
-from gridtwin.estimation.alignment.observations import apply_event, create_observations, score_times
-from gridtwin.estimation.alignment.sensitivities import CURRENT, Sensitivities
-from gridtwin.estimation.parameters import EVENT_SPREAD_US, MARGIN, RIVAL_SIGMAS, STEP_SIGMAS
+from gridtwin.estimation.alignment import fitting, parameters
+from gridtwin.estimation.alignment.likelihood import Candidates, list_causes
+from gridtwin.estimation.alignment.observations import apply_event, score_times
+from gridtwin.estimation.alignment.sensitivities import Sensitivities
+from gridtwin.estimation.parameters import EVENT_SPREAD_US, MARGIN, RIVAL_SIGMAS
 
 KEPT_BATCH_SIZE = 16
 UNINFORMATIVE_VARIANCE = 1e12
+_FIRST_INDEX = np.zeros(1, np.int64)
 OperationKey: TypeAlias = tuple[tuple[int, ...], int, int]
-
-
-class Candidates(NamedTuple):
-    patterns: RecordArray
-    """PATTERN_DTYPE, one row for each candidate."""
-    sizes: FloatArray
-    prior_costs: FloatArray
-    lines: Int64Array
-    """The line that each would open without a report; -1 for other events."""
 
 
 class Operation(NamedTuple):
@@ -80,20 +70,19 @@ class SettingEvent(NamedTuple):
     """Those of `Sensitivities.create_dispatch_patterns`."""
 
 
-@dataclass(frozen=True)
-class Event:
+class Event(NamedTuple):
+    """The first fields are those of `fitting.FittedEvent`."""
+
     effects: FloatArray
-    """Shape (3, row_count): the mean, its variance, and the variance among the plausible locations."""
     times_us: Int64Array
     time_shares: FloatArray
     probability: float
     gain: float
-    """What the event takes off the misfit."""
-    checked_us: int
     row: int
-    """That of its largest effect."""
-    lines: tuple[int, ...] = ()
-    """Those that it has probably opened, although their statuses have not changed."""
+    lines: list[int]
+    window_us: tuple[int, int]
+    """The first and the last of `times_us`."""
+    checked_us: int
     branches: tuple[int, ...] = ()
     """Those of its reported operation."""
     reported_us: int = 0
@@ -101,7 +90,7 @@ class Event:
     since_us: int = 0
     """The time of the opposite event that this one reverts; 0 without one."""
 
-    @cached_property
+    @property
     def time_us(self) -> int:
         return int(self.times_us[np.argmax(self.time_shares)])
 
@@ -110,7 +99,7 @@ class Event:
         return self.branches, self.reported_us, self.since_us
 
     def overlaps(self, start_us: int, end_us: int) -> bool:
-        return bool(start_us <= self.times_us[-1] and self.times_us[0] <= end_us)
+        return start_us <= self.window_us[1] and self.window_us[0] <= end_us
 
 
 class FitMemory(NamedTuple):
@@ -125,16 +114,8 @@ class FitMemory(NamedTuple):
     setting_keys: frozenset[tuple[int, int, int]] = frozenset()
 
 
-def _compute_shares(scores: FloatArray) -> FloatArray:
-    """Return probabilities for `scores` that are twice their logarithms. The middle of equal ones is the largest."""
-    shares = np.exp((scores - scores.max()) / 2)
-    ties = np.flatnonzero(shares > 1 - 1e-6)
-    shares[ties[len(ties) // 2]] += 1e-5
-    return np.asarray(shares / shares.sum())
-
-
 def _create_reported_candidate(patterns: RecordArray) -> Candidates:
-    return Candidates(patterns, np.ones(1), np.array([-parameters.OPERATION_GAIN]), np.array([-1]))
+    return Candidates(patterns, 1.0, np.array([-parameters.OPERATION_GAIN]), np.array([-1]))
 
 
 class EventFit:
@@ -143,6 +124,8 @@ class EventFit:
     def __init__(self, model: Sensitivities, rows: RecordArray, steps: RecordArray, as_of_us: int) -> None:
         """`rows` and `steps` have the types of `observations`, and receive the results."""
         self._model, self._rows, self._steps, self._as_of_us = model, rows, steps, as_of_us
+        self._readings = fitting.Readings(rows, steps, model.responses, model.quantities, model.gateways)
+        self._first_us = int(steps["start_us"].min(initial=as_of_us))
         self._oldest_us = int(rows["confirmed_us"][rows["has_reading"]].min(initial=as_of_us))
         self._keys = steps["end_us"] % (1 << 40) * len(rows) + steps["observation"]["row"]
         self._seen_us, self._is_refuted = np.full(len(steps), as_of_us), np.zeros(len(steps), np.bool_)
@@ -162,7 +145,7 @@ class EventFit:
     ) -> Generator[None, None, None]:
         """Yield after each new event. One in `memory` is only fitted again if new readings concern it."""
         self._operations, self._settings = operations, settings
-        previous = [event for event in memory.events if event.times_us[-1] <= self._as_of_us]
+        previous = [event for event in memory.events if event.window_us[1] <= self._as_of_us]
         # A later operation of the same branch changes which readings an earlier one concerns.
         previous = [event for event in previous if not event.branches or any(o.is_among([event]) for o in operations)]
         for setting in settings:
@@ -185,11 +168,12 @@ class EventFit:
             with self._widen_observations(operation):
                 event = self._fit_event(self._create_candidate(operation), operation.window_us, -1, operation.since_us)
             branches, reported_us, since_us = operation.key
-            self._add_event(replace(event, branches=branches, reported_us=reported_us, since_us=since_us))
+            self._add_event(event._replace(branches=branches, reported_us=reported_us, since_us=since_us))
             yield
         yield from self._explain_steps()
         for event in self.events[known_count:]:
-            if not any(item.overlaps(event.time_us, event.time_us) for item in previous):
+            time_us = event.time_us
+            if not any(item.overlaps(time_us, time_us) for item in previous):
                 squares = event.effects[0] ** 2 + event.effects[1] * bool(event.branches)
                 self.is_surprising |= squares > self._rows["absence"]["threshold"] ** 2
 
@@ -242,17 +226,17 @@ class EventFit:
         rows, (start_us, end_us) = self._rows, setting.window_us
         times_us = np.arange(min(end_us, self._as_of_us), start_us - 1, -parameters.TIME_BIN_US)[::-1].copy()
         variances = self._widen_shared_variances(setting.variances, end_us)
-        effects = self._mix_effects(np.stack([setting.effects, variances])[:, None], np.ones(1))
+        effects = fitting.mix_effects(self._readings, np.stack([setting.effects, variances])[:, None], np.ones(1))
         self._setting_keys.add(setting.key)
         with self._widen_observations(setting):
             scores = self._score_times(effects[0], times_us, 0)
         gain = scores.max() if not setting.variances.any() else max(scores.max(), 0.0)
         probability = float(expit((gain + parameters.OPERATION_GAIN) / 2))
         if probability >= parameters.MIN_PROBABILITY:
-            apply_event(rows, self._steps, effects, times_us, _compute_shares(scores), 0, probability)
+            apply_event(rows, self._steps, effects, times_us, fitting.compute_shares(scores), 0, probability)
             self._widen_undated_readings(effects, setting.window_us, 0)
             if setting.dispatch_patterns.size:
-                self._apply_dispatch(setting, times_us, _compute_shares(scores))
+                self._apply_dispatch(setting, times_us, fitting.compute_shares(scores))
         if is_new:
             self.is_surprising |= effects[0] ** 2 + effects[1] > rows["absence"]["threshold"] ** 2
 
@@ -265,10 +249,9 @@ class EventFit:
         apply_event(self._rows, self._steps, event.effects, times_us, time_shares, 0, event.probability)
 
     def _widen_shared_variances(self, variances: FloatArray, time_us: int) -> FloatArray:
-        """All readings from before a reported change share the error of its size, so their number must not hide it."""
-        rows = self._rows
-        count = np.count_nonzero(rows["has_reading"] & (rows["confirmed_us"] < time_us) & (variances > rows["noise"]))
-        return variances * max(count / parameters.SHARED_ERROR_SIGMAS**2, 1.0)
+        widened = variances.astype(np.float64)
+        fitting.widen_shared_variances(self._rows, widened.reshape(1, -1), time_us)
+        return widened
 
     def _find_ambiguous_steps(self, own: Operation | SettingEvent) -> BoolArray:
         """Return the steps that end shortly before the report of `own`, and that an earlier change may have caused."""
@@ -304,18 +287,16 @@ class EventFit:
 
     def _explain_steps(self) -> Generator[None, None, None]:
         """Fit an event to the largest step that is still open, until none is."""
-        steps, observations = self._steps, self._steps["observation"]
+        steps, model = self._steps, self._model
         is_open = steps["is_fitted"] & (steps["end_us"] > self._oldest_us) & ~self._is_refuted
         for _ in range(parameters.MAX_SEED_COUNT):
-            is_open &= ~steps["is_explained"] & (
-                observations["change"] ** 2 > STEP_SIGMAS**2 * observations["variance"]
-            )
-            if not is_open.any():
+            if (seed := fitting.select_seed(steps, is_open)) < 0:
                 return
-            seed = int(np.argmax(is_open * _rank_steps(observations)))
-            is_open[seed], row = False, int(observations["row"][seed])
-            window_us = int(steps["start_us"][seed]), int(steps["end_us"][seed])
-            event = self._fit_event(self._list_candidates(row, abs(observations["change"][seed])), window_us, row)
+            (row, change, *_), start_us, end_us, *_ = steps[seed].item()
+            indices, effect = list_causes(model.responses, model.patterns, row)
+            size = parameters.SIZE_RATIO * abs(change) / max(min(effect, 1.0), 1e-6)
+            candidates = Candidates(model.patterns, size, model.prior_costs, model.lines)
+            event = self._fit_event(candidates, (start_us, end_us), row, 0, indices)
             if event.probability >= parameters.MIN_PROBABILITY:
                 self._add_event(event)
             else:
@@ -323,7 +304,8 @@ class EventFit:
             yield
 
     def _find_operation(self, event: Event) -> Operation | None:
-        return next((item for item in self._operations if item.key == event.operation_key), None)
+        matches = (item for item in self._operations if item.key == event.operation_key)
+        return next(matches, None) if event.branches else None
 
     def _add_event(self, event: Event) -> None:
         """A refuted operation is listed without an effect, so that it is not fitted again."""
@@ -343,189 +325,46 @@ class EventFit:
 
     def _keep_event(self, event: Event) -> None:
         """Add `event`, with what new readings tell of its time, unless they call for a new fit."""
-        latest_us, rows = int(event.times_us[-1]), self._rows
-        if latest_us < self._steps["start_us"].min(initial=self._oldest_us):
+        latest_us, rows = event.window_us[1], self._rows
+        if latest_us < min(self._first_us, self._oldest_us):
             return
         # Evidence arrives ever more slowly, so the intervals between the checks grow with the event's age.
         is_due = self._as_of_us - event.checked_us > parameters.CHECK_AGE_SHARE * (event.checked_us - latest_us)
         if is_due and latest_us >= self._oldest_us:
-            (mean, variance, spread), is_pending = (
-                event.effects,
-                rows["has_reading"] & (rows["confirmed_us"] < latest_us),
-            )
             is_open = event.probability < parameters.CERTAIN_PROBABILITY
-            is_open |= bool((spread > variance + rows["noise"])[is_pending].any())
+            is_open = is_open or fitting.is_location_open(rows, event.effects, latest_us)
             operation = self._find_operation(event)
             with self._widen_observations(operation) if operation else nullcontext():
-                scores = self._score_times(mean, event.times_us, event.since_us)
+                scores = self._score_times(event.effects[0], event.times_us, event.since_us)
             tolerance = MARGIN / (4 if is_open else 2) + parameters.GAIN_TOLERANCE * abs(event.gain)
             max_gain = event.gain * (1 + parameters.MAX_GAIN_GROWTH * (not is_open))
             if not event.gain - tolerance < scores.max() < max_gain + tolerance or self._has_new_step(event, is_open):
                 return
-            event = replace(event, time_shares=_compute_shares(scores), checked_us=self._as_of_us)
+            event = event._replace(time_shares=fitting.compute_shares(scores), checked_us=self._as_of_us)
         self._add_event(event)
 
     def _has_new_step(self, event: Event, is_open: bool) -> bool:
         """Return whether a step near `event`, at its time and found since its check, may decide or contradict it."""
-        steps, (mean, variance, spread), buses = self._steps, event.effects, self._model.buses
-        is_new = (self._seen_us > event.checked_us) & steps["is_fitted"] & ~steps["is_explained"]
-        is_new &= (steps["start_us"] <= event.times_us[-1]) & (event.times_us[0] <= steps["end_us"])
-        if not is_new.any():
-            return False
-        new = steps["observation"][is_new]
-        rows = new["row"]
-        is_near = self._model.hop_counts[buses[event.row], buses[rows]] <= parameters.RELATED_HOP_COUNT
-        is_near |= mean[rows] ** 2 + spread[rows] > new["variance"]
-        is_wrong = (new["change"] - mean[rows]) ** 2 > STEP_SIGMAS**2 * (new["variance"] + variance[rows])
-        return bool((is_near & (is_wrong | is_open)).any())
-
-    def _list_candidates(self, row: int, size: float) -> Candidates:
-        """Return the events that could plausibly move `row` by `size`."""
-        model = self._model
-        effects = np.zeros(model.patterns.size)
-        likelihood.measure_effects(model.responses, model.patterns.ravel(), np.array([row]), effects)
-        effects = np.sqrt(np.einsum("ij,ij->i", *[effects.reshape(model.patterns.shape)] * 2))
-        selected = np.flatnonzero(effects >= parameters.MIN_EFFECT_SHARE * effects.max())
-        sizes = np.full(len(selected), parameters.SIZE_RATIO * size / max(min(effects.max(), 1.0), 1e-6))
-        return Candidates(
-            model.patterns.take(selected, axis=0), sizes, model.prior_costs[selected], model.lines[selected]
-        )
-
-    def _observe(self, time_us: int, since_us: int, seed_row: int) -> tuple[RecordArray, int]:
-        """Return the observations, with the largest steps and before them the seed first, and the number of steps."""
-        observations, step_count = create_observations(self._rows, self._steps, time_us, since_us)
-        steps = observations[:step_count]
-        steps[:] = steps[np.argsort(np.where(steps["row"] == seed_row, -np.inf, -_rank_steps(steps)), kind="stable")]
-        return observations, step_count
-
-    def _fit_candidates(self, candidates: Candidates, observations: RecordArray) -> Fits:
-        count, pattern_count = candidates.patterns.shape
-        fits = Fits(np.zeros(count), np.zeros((count, pattern_count)), np.zeros((count, pattern_count, pattern_count)))
-        likelihood.fit_candidates(self._model.responses, candidates.patterns, candidates.sizes, observations, fits)
-        fits.costs[:] += candidates.prior_costs
-        return fits
-
-    def _predict_effects(self, candidates: Candidates, fits: Fits, selected: Int64Array) -> FloatArray:
-        """Return the effects and their variances, with shape (2, len(selected), row_count)."""
-        results = np.zeros((2, len(selected), len(self._rows)))
-        likelihood.predict_effects(
-            self._model.responses, candidates.patterns, candidates.sizes, fits, selected, results
-        )
-        return results
+        buses, is_new = self._model.buses, self._seen_us > event.checked_us
+        is_near = (self._model.hop_counts[buses[event.row]] <= parameters.RELATED_HOP_COUNT).take(buses)
+        return fitting.has_new_step(self._steps, is_new, event.effects, event.times_us, is_near, is_open)
 
     def _score_times(self, effects: FloatArray, times_us: Int64Array, since_us: int) -> FloatArray:
-        scores = np.zeros(len(times_us))
+        scores = np.empty(len(times_us))
         score_times(self._rows, self._steps, effects, times_us, since_us, scores)
         return scores
 
-    def _guess_time(self, times_us: Int64Array) -> int:
-        """Return the time that most of the open steps share."""
-        steps = self._steps[self._steps["is_fitted"] & ~self._steps["is_explained"]]
-        weights = np.log1p(steps["observation"]["change"] ** 2 / steps["observation"]["variance"])
-        overlaps = weights @ ((steps["start_us"][:, None] <= times_us) & (times_us <= steps["end_us"][:, None]))
-        return int(times_us[np.argmax(_compute_shares(overlaps))])
-
-    def _fit_event(self, candidates: Candidates, window_us: tuple[int, int], seed_row: int, since_us: int = 0) -> Event:
+    def _fit_event(
+        self,
+        candidates: Candidates,
+        window_us: tuple[int, int],
+        seed_row: int,
+        since_us: int = 0,
+        indices: Int64Array = _FIRST_INDEX,
+    ) -> Event:
         """Fit an event within the window, which explains the step of `seed_row` unless that is -1."""
         start_us, end_us = (min(time_us, self._as_of_us) for time_us in window_us)
         times_us = np.arange(start_us, end_us + 1, parameters.TIME_BIN_US)
-        time_us = self._guess_time(times_us)
-        observations, step_count = self._observe(time_us, since_us, seed_row)
-        if len(candidates.sizes) > parameters.MAX_CANDIDATE_COUNT:
-            costs = self._fit_candidates(
-                candidates, observations[: min(step_count, parameters.MAX_RANKING_STEP_COUNT)]
-            ).costs
-            order = np.argsort(costs, kind="stable")[: parameters.MAX_CANDIDATE_COUNT]
-            candidates = Candidates._make(
-                column[order[costs[order] < costs[order[0]] + parameters.RANKING_MARGIN]] for column in candidates
-            )
-        for remaining_count in (1, 0):
-            fits = self._fit_candidates(candidates, observations)
-            order = np.argsort(fits.costs, kind="stable")
-            best = self._predict_effects(candidates, fits, order[:1])[0, 0]
-            scores = self._score_times(best, times_us, since_us)
-            if not remaining_count or scores.max() < scores[np.searchsorted(times_us, time_us)] + 2:
-                break
-            time_us = int(times_us[np.argmax(_compute_shares(scores))])
-            observations = self._observe(time_us, since_us, seed_row)[0]
-
-        excess = self._measure_excess_gain(observations, best)
-        plausible = order[fits.costs[order] < fits.costs[order[0]] + MARGIN]
-        shares = np.exp((fits.costs[order[0]] - fits.costs[plausible]) / 2)
-        probability = float(expit(np.log(shares.sum()) - (fits.costs[order[0]] + excess) / 2))
-        if seed_row < 0:  # Readings without a step bound the size of a reported operation; they do not rule it out.
-            probability = max(probability, float(expit(parameters.OPERATION_GAIN / 2)))
-        effects = np.zeros((3, len(self._rows)))
-        if probability >= parameters.MIN_PROBABILITY:
-            predictions = self._predict_effects(candidates, fits, plausible)
-            if seed_row < 0:
-                predictions[1] = self._widen_shared_variances(predictions[1], time_us)
-            effects = self._mix_effects(predictions, shares / shares.sum())
-            error = self._measure_relative_error(observations, best)
-            # Any flow around a loop looks like the opening of one of its lines, until that line's own readings show it.
-            is_line = candidates.lines[order[0]] >= 0
-            own_rows = candidates.patterns["own_rows"][order[0], 0, :2]
-            if is_line and not np.isin(own_rows, observations["row"][observations["threshold"] == 0]).any():
-                error = max(error, parameters.UNCONFIRMED_LINE_ERROR)
-            effects[1] += max(error**2 - parameters.MODEL_ERROR**2, 0.0) * effects[0] ** 2
-        scores = self._score_times(effects[0], times_us, since_us)
-        lines = candidates.lines[plausible[probability * shares > parameters.MIN_LINE_PROBABILITY * shares.sum()]]
-        is_plausible = np.flatnonzero(scores >= scores.max() - 2 * MARGIN)
-        kept = slice(is_plausible[0], is_plausible[-1] + 1)
-        return Event(
-            effects,
-            times_us[kept],
-            _compute_shares(scores[kept]),
-            probability,
-            scores.max(),
-            self._as_of_us,
-            int(np.argmax(np.abs(best))),
-            tuple(lines[lines >= 0].tolist()),
-        )
-
-    def _measure_excess_gain(self, observations: RecordArray, effects: FloatArray) -> float:
-        """Return the part of an event's gain that faults of whole gateways would have too.
-
-        One fault explains all of a gateway's steps, and one explains why it has shown none. If the event's main
-        witness has other steps at that time, its fault is no additional cost.
-        """
-        gains, gateways = np.zeros(len(observations)), self._model.gateways[observations["row"]]
-        likelihood.compute_gains(observations, effects, gains)
-        sums = np.bincount(gateways, gains, 1)
-        limits, main = np.full(len(sums), parameters.GATEWAY_COST), np.argmax(sums)
-        steps = observations[(gateways == main) & (observations["threshold"] == 0)]
-        variances = steps["variance"] + (parameters.MODEL_ERROR * steps["change"]) ** 2
-        open_count = np.count_nonzero((steps["change"] - effects[steps["row"]]) ** 2 > STEP_SIGMAS**2 * variances)
-        limits[main] = max(parameters.GATEWAY_COST - parameters.OPEN_STEP_COST * open_count, 0.0)
-        return float((sums - np.clip(sums, -parameters.GATEWAY_COST, limits)).sum())
-
-    @staticmethod
-    def _measure_relative_error(observations: RecordArray, effects: FloatArray) -> float:
-        """Return the root mean square of the relative errors of an event's significant effects, each at most 1.
-
-        An event that rests on few steps may be a part of a larger one that no sensor near it has shown yet.
-        """
-        predicted = effects[observations["row"]]
-        is_significant = predicted**2 > STEP_SIGMAS**2 * observations["variance"]
-        errors = np.maximum(np.abs(observations["change"] - predicted) - observations["threshold"], 0.0)
-        squares = (errors**2 - observations["variance"])[is_significant] / predicted[is_significant] ** 2
-        step_count = int(np.count_nonzero(is_significant & (observations["threshold"] == 0)))
-        return float(np.sqrt(np.clip(squares, 0.0, 1.0).sum() / max(len(squares), 1) + 1 / max(step_count, 1) ** 2))
-
-    def _mix_effects(self, predictions: FloatArray, shares: FloatArray) -> FloatArray:
-        """Return `Event.effects` from those of the plausible locations."""
-        effects, variances = predictions
-        mean = shares @ effects
-        deviations = (effects - mean) ** 2
-        spread = np.maximum(shares @ deviations, deviations.max(axis=0) / RIVAL_SIGMAS**2)
-        couplings = self._rows["absence"]["partner_error"] * mean.reshape(-1, 2)[:, ::-1].ravel()
-        variance = shares @ variances + (parameters.MODEL_ERROR * mean) ** 2 + couplings**2
-        # A current is the magnitude of a flow, and is only discounted.
-        is_current = self._model.quantities == CURRENT
-        squares = (mean**2 + variance + spread).reshape(-1, 2).sum(axis=1).repeat(2)
-        return np.stack([mean * ~is_current, np.where(is_current, squares, variance), spread * ~is_current])
-
-
-def _rank_steps(observations: RecordArray) -> FloatArray:
-    """Return a compromise between each step's size, which is largest at its cause, and its significance."""
-    return np.asarray(np.abs(observations["change"]) / observations["variance"] ** 0.25)
+        fitted = fitting.fit_event(self._readings, candidates, indices, times_us, seed_row, since_us)
+        window_us = int(fitted.times_us[0]), int(fitted.times_us[-1])
+        return Event(*fitted[:6], fitted.lines.tolist(), window_us, self._as_of_us)

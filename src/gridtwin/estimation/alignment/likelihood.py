@@ -6,19 +6,21 @@ from typing import NamedTuple
 import numpy as np
 
 from gridtwin.arrays import FloatArray, Int64Array, RecordArray
-from gridtwin.estimation.alignment.parameters import MODEL_ERROR
+from gridtwin.estimation.alignment.parameters import MIN_EFFECT_SHARE, MODEL_ERROR
 from gridtwin.estimation.compilation import (
     compile_allocating,
-    compile_entry,
     compile_helper,
     compile_inline,
     make_unsigned,
+    widen_integer,
 )
 
 ITERATION_COUNT = 3
 TAIL_FREEDOM = 4.0
 """Of the Student distribution of a misfit. Its tails keep faulty sensors and other events from distorting a fit."""
 MIN_EFFECT_SIGMAS = 0.5
+SPARSE_ROW_RATIO = 16
+"""Gathering one element of the responses takes as long as this many rows in vectors."""
 
 OBSERVATION_DTYPE = np.dtype(
     [
@@ -31,30 +33,51 @@ OBSERVATION_DTYPE = np.dtype(
 )
 
 
-class Fits(NamedTuple):
-    """The results for each candidate."""
+class Candidates(NamedTuple):
+    """Events, whose amplitudes have standard normal priors in units of their pattern's scale times `size`."""
 
+    patterns: RecordArray
+    """PATTERN_DTYPE, one row for each candidate."""
+    size: float
+    prior_costs: FloatArray
+    lines: Int64Array
+    """The line that each would open without a report; -1 for other events."""
+
+
+class Fits(NamedTuple):
+    """The results for the candidates with `indices`."""
+
+    indices: Int64Array
     costs: FloatArray
-    """Relative to no event, without the prior cost of the location."""
+    """Relative to no event."""
     amplitudes: FloatArray
     factors: FloatArray
     """The Cholesky factors of the amplitudes' information matrices."""
 
 
-@compile_helper
-def fill_effects(
-    responses: RecordArray, pattern: RecordArray, scale: float, rows: Int64Array, effects: FloatArray
-) -> None:
-    """Set the effect of `pattern`, with the amplitude `scale`, on each of `rows`."""
-    first, second = responses[pattern["columns"][0]], responses[pattern["columns"][1]]
-    first_factor, second_factor = scale * pattern["factors"][0], scale * pattern["factors"][1]
-    for index in range(len(rows)):
-        row = make_unsigned(rows[index])
-        effects[index] = first_factor * first[row] + second_factor * second[row]
+@compile_inline
+def _get_effect(responses: RecordArray, pattern: RecordArray, row: int) -> float:
+    """Return the effect of `pattern` on `row`, for an amplitude of its scale."""
+    effect = 0.0
+    for position in range(2):
+        response = responses[make_unsigned(pattern["columns"][position]), make_unsigned(row)]
+        effect += np.float64(pattern["factors"][position]) * response
     for position in range(4):
-        own_row, factor = pattern["own_rows"][position], scale * pattern["own_factors"][position]
-        for index in range(len(rows) if own_row >= 0 else 0):
-            effects[index] += factor * (rows[index] == own_row)
+        effect += pattern["own_factors"][position] * (pattern["own_rows"][position] == row)
+    return float(effect * pattern["scale"])
+
+
+@compile_helper
+def _fill_effects(responses: RecordArray, pattern: RecordArray, size: float, effects: FloatArray) -> None:
+    """Set the effect of `pattern` on all rows, for an amplitude of `size` times its scale."""
+    first, second = responses[pattern["columns"][0]], responses[pattern["columns"][1]]
+    scale = size * pattern["scale"]
+    first_factor, second_factor = scale * pattern["factors"][0], scale * pattern["factors"][1]
+    for row in range(len(effects)):
+        effects[row] = first_factor * first[row] + second_factor * second[row]
+    for position in range(4):
+        if pattern["own_rows"][position] >= 0:
+            effects[pattern["own_rows"][position]] += scale * pattern["own_factors"][position]
 
 
 @compile_inline
@@ -115,13 +138,13 @@ def _substitute_backward(factor: FloatArray, vector: FloatArray) -> None:
         vector[row] /= factor[row, row]
 
 
-@compile_helper
-def _compute_effects(columns: FloatArray, amplitudes: FloatArray, index: int) -> tuple[float, float]:
-    """Return the effects on observation `index` and on its partner, which `columns` holds side by side."""
+@compile_inline
+def _compute_effects(columns: FloatArray, amplitudes: FloatArray, row: int) -> tuple[float, float]:
+    """Return the effects on `row` and on the other row of its element."""
     effect = partner = 0.0
     for part in range(len(amplitudes)):
-        effect += columns[part, 2 * index] * amplitudes[part]
-        partner += columns[part, 2 * index + 1] * amplitudes[part]
+        effect += columns[part, make_unsigned(row)] * amplitudes[part]
+        partner += columns[part, make_unsigned(row ^ 1)] * amplitudes[part]
     return effect, partner
 
 
@@ -141,17 +164,18 @@ def _update_amplitudes(
             factor[part, other] = part == other
         gradient[part] = 0.0
     for index in selected:
-        observation = observations[index]
-        effect, partner = _compute_effects(columns, amplitudes, index)
+        observation = observations[make_unsigned(index)]
+        row = make_unsigned(observation.row)
+        effect, partner = _compute_effects(columns, amplitudes, observation.row)
         square, variance = compute_square(observation, effect, partner)
         weight = 1 / ((variance + observation.threshold**2) * (1 + square * is_robust / TAIL_FREEDOM))
         # Within its threshold, an absent step confirms the present effect instead of pulling it to zero.
         target = observation.change + min(max(effect, -observation.threshold), observation.threshold)
         for part in range(len(amplitudes)):
-            weighted = weight * columns[part, 2 * index]
+            weighted = weight * columns[part, row]
             gradient[part] += weighted * target
             for other in range(part + 1):
-                factor[part, other] += weighted * columns[other, 2 * index]
+                factor[part, other] += weighted * columns[other, row]
     determinant = _factorize(factor)
     _substitute_forward(factor, gradient)
     _substitute_backward(factor, gradient)
@@ -162,30 +186,33 @@ def _update_amplitudes(
 
 @compile_allocating
 def fit_candidates(
-    responses: RecordArray, patterns: RecordArray, sizes: FloatArray, observations: RecordArray, fits: Fits
-) -> None:
-    """Fit each row of `patterns`, whose amplitudes have standard normal priors in units of their scale and its size.
-
-    The first iteration uses only the first observation, so that the fit explains that step rather than another.
-    """
-    count, part_count = len(observations), patterns.shape[1]
-    rows, limits, selected = np.empty(2 * count, np.int64), np.empty(count), np.empty(count + 1, np.int64)
-    columns, gradient = np.empty((part_count, 2 * count)), np.empty(part_count)
+    responses: RecordArray, candidates: Candidates, indices: Int64Array, observations: RecordArray
+) -> Fits:
+    """The first iteration uses only the first observation, so that the fit explains that step rather than another."""
+    count, part_count, row_count = len(observations), candidates.patterns.shape[1], responses.shape[1]
+    shape = len(indices), part_count, part_count
+    fits = Fits(indices, np.empty(len(indices)), np.zeros(shape[:2]), np.zeros(shape))
+    columns, squares, gradient = np.zeros((part_count, row_count)), np.zeros(count), np.empty(part_count)
+    rows, limits, selected = np.empty(count, np.uint32), np.empty(count), np.empty(count + 1, np.int64)
     for index in range(count):
         observation = observations[index]
-        rows[2 * index], rows[2 * index + 1] = observation.row, observation.row ^ 1
         limits[index] = MIN_EFFECT_SIGMAS**2 * (observation.variance + observation.threshold**2) if index else -1.0
-    for candidate in range(len(patterns)):
-        amplitudes, factor, used_count = fits.amplitudes[candidate], fits.factors[candidate], 0
+        rows[index] = observation.row
+    for position, candidate in enumerate(indices):
+        amplitudes, factor, used_count = fits.amplitudes[position], fits.factors[position], 0
         for part in range(part_count):
-            pattern = patterns[candidate, part]
-            fill_effects(responses, pattern, pattern.scale * sizes[candidate], rows, columns[part])
+            pattern, column = candidates.patterns[candidate, part], columns[part]
+            if SPARSE_ROW_RATIO * count < row_count:
+                for row in rows:
+                    for item in (widen_integer(row), row ^ 1):
+                        column[item] = candidates.size * _get_effect(responses, pattern, item)
+            else:
+                _fill_effects(responses, pattern, candidates.size, column)
+            for index in range(count):
+                squares[index] = squares[index] * (part > 0) + column[rows[index]] ** 2
         for index in range(count):
-            square = 0.0
-            for part in range(part_count):
-                square += columns[part, 2 * index] ** 2
-            selected[used_count] = index
-            used_count += square > limits[index]
+            selected[make_unsigned(used_count)] = index
+            used_count += squares[index] > limits[index]
         cost = 0.0
         for iteration in range(ITERATION_COUNT):
             used = selected[: used_count if iteration else min(used_count, 1)]
@@ -193,52 +220,57 @@ def fit_candidates(
         for part in range(part_count):
             cost += amplitudes[part] ** 2
         for index in selected[:used_count]:
-            effect, partner = _compute_effects(columns, amplitudes, index)
+            effect, partner = _compute_effects(columns, amplitudes, observations[index].row)
             cost -= _compute_gain(observations[index], effect, partner)
-        fits.costs[candidate] = cost
+        fits.costs[position] = cost + candidates.prior_costs[candidate]
+    return fits
 
 
 @compile_allocating
-def predict_effects(
-    responses: RecordArray,
-    patterns: RecordArray,
-    sizes: FloatArray,
-    fits: Fits,
-    candidates: Int64Array,
-    results: FloatArray,
-) -> None:
-    """Add the effect of each of `candidates` on every row, and its variance, to `results` (2, candidate, row)."""
-    rows, columns = np.arange(responses.shape[1]), np.empty((patterns.shape[1], responses.shape[1]))
-    for index, candidate in enumerate(candidates):
-        effects, variances, factor = results[0, index], results[1, index], fits.factors[candidate]
+def predict_effects(responses: RecordArray, candidates: Candidates, fits: Fits, positions: Int64Array) -> FloatArray:
+    """Return the effects on all rows of the `fits` at `positions`, and their variances: shape (2, position, row)."""
+    row_count = responses.shape[1]
+    results, columns = np.zeros((2, len(positions), row_count)), np.empty((candidates.patterns.shape[1], row_count))
+    for index, position in enumerate(positions):
+        effects, variances, factor = results[0, index], results[1, index], fits.factors[position]
         for part in range(len(columns)):
-            pattern, column, amplitude = patterns[candidate, part], columns[part], fits.amplitudes[candidate, part]
-            fill_effects(responses, pattern, pattern.scale * sizes[candidate], rows, column)
-            for row in range(len(rows)):
+            column, amplitude = columns[part], fits.amplitudes[position, part]
+            _fill_effects(responses, candidates.patterns[fits.indices[position], part], candidates.size, column)
+            for row in range(row_count):
                 effects[row] += amplitude * column[row]
             for other in range(part):
                 multiplier, earlier = factor[part, other], columns[other]
-                for row in range(len(rows)):
+                for row in range(row_count):
                     column[row] -= multiplier * earlier[row]
             inverse = 1 / factor[part, part]
-            for row in range(len(rows)):
+            for row in range(row_count):
                 column[row] *= inverse
                 variances[row] += column[row] ** 2
-
-
-@compile_entry
-def compute_gains(observations: RecordArray, effects: FloatArray, gains: FloatArray) -> None:
-    for index in range(len(observations)):
-        gains[index] = compute_gain(observations[index], effects, 1)
+    return results
 
 
 @compile_allocating
-def measure_effects(responses: RecordArray, patterns: RecordArray, rows: Int64Array, results: FloatArray) -> None:
-    """Set the largest effect that each of `patterns` has on any of `rows`, for an amplitude of its scale."""
-    effects = np.empty(len(rows))
+def list_causes(responses: RecordArray, patterns: RecordArray, row: int) -> tuple[Int64Array, float]:
+    """Return the rows of `patterns` that could plausibly move reading `row`, and the largest effect of any on it."""
+    squares, indices, count = np.zeros(len(patterns)), np.empty(len(patterns) + 1, np.int64), 0
     for index in range(len(patterns)):
-        fill_effects(responses, patterns[index], 1.0 * patterns[index].scale, rows, effects)
+        for part in range(patterns.shape[1]):
+            squares[index] += _get_effect(responses, patterns[index, part], row) ** 2
+    largest = squares.max()
+    for index in range(len(patterns)):
+        indices[count] = index
+        count += squares[index] >= MIN_EFFECT_SHARE**2 * largest
+    return indices[:count], math.sqrt(largest)
+
+
+@compile_allocating
+def measure_largest_effects(responses: RecordArray, patterns: RecordArray) -> FloatArray:
+    """Return the largest effect that each of `patterns` has on any row, for an amplitude of its scale."""
+    effects, results = np.empty(responses.shape[1]), np.zeros(len(patterns))
+    for index in range(len(patterns)):
+        _fill_effects(responses, patterns[index], 1.0, effects)
         largest = 0.0
         for effect in effects:
             largest = max(largest, abs(effect))
         results[index] = largest
+    return results

@@ -4,6 +4,7 @@ import numpy as np
 
 from gridtwin.arrays import FloatArray, Int64Array, RecordArray
 from gridtwin.estimation.alignment.likelihood import OBSERVATION_DTYPE, compute_gain
+from gridtwin.estimation.alignment.parameters import TIME_BIN_US
 from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_inline
 from gridtwin.estimation.parameters import STEP_SIGMAS
 
@@ -78,9 +79,16 @@ def list_observations(
 
 
 @compile_inline
-def _add_interval(times_us: Int64Array, start_us: int, end_us: int, gain: float, changes: FloatArray) -> None:
+def _count_earlier_times(times_us: Int64Array, time_us: int) -> int:
+    """`times_us` ascend in steps of TIME_BIN_US."""
+    return min(int(max(time_us - times_us[0], 0) + TIME_BIN_US - 1) // TIME_BIN_US, len(times_us))
+
+
+@compile_inline
+def add_interval(times_us: Int64Array, start_us: int, end_us: int, gain: float, changes: FloatArray) -> None:
+    """Add `gain` to the cumulative sums of `changes` at the `times_us` from `start_us` to `end_us`."""
     if gain != 0 and start_us <= end_us:
-        first, stop = np.searchsorted(times_us, start_us), np.searchsorted(times_us, end_us + 1)
+        first, stop = _count_earlier_times(times_us, start_us), _count_earlier_times(times_us, end_us + 1)
         if first < len(changes):
             changes[first] += gain
         if stop < len(changes):
@@ -95,9 +103,9 @@ def score_times(
     scores[:] = 0.0
     for index in range(len(rows)):
         row = rows[index]
-        if row.is_witness:
+        if abs(effects[index]) > row.absence.threshold and row.is_witness:
             start_us, end_us = _get_witnessed_times(row, since_us)
-            _add_interval(times_us, start_us, end_us, compute_gain(row.absence, effects, 1), scores)
+            add_interval(times_us, start_us, end_us, compute_gain(row.absence, effects, 1), scores)
     for index in range(len(steps)):
         step = steps[index]
         row, is_reverse = rows[step.observation.row], step.start_us <= since_us <= step.end_us
@@ -105,12 +113,12 @@ def score_times(
         if first_us > times_us[-1] or last_us < times_us[0]:
             continue
         if step.is_fitted:
-            _add_interval(
+            add_interval(
                 times_us, first_us, last_us, compute_gain(step.observation, effects, 1 - 2 * is_reverse), scores
             )
         if row.is_witness:
             start_us, end_us = _get_witnessed_times(row, since_us)
-            _add_interval(
+            add_interval(
                 times_us, max(first_us, start_us), min(last_us, end_us), -compute_gain(row.absence, effects, 1), scores
             )
     for index in range(1, len(scores)):
@@ -146,8 +154,8 @@ def apply_event(
             continue
         # A reading that is not certainly older may already contain the change, or refute it.
         # One with a step across the most probable time precedes the event only at the times after that step.
-        share = later_shares[np.searchsorted(times_us, row.newest_us + 1 if has_stepped[index] else row.confirmed_us)]
-        row.earlier_share = (share + later_shares[np.searchsorted(times_us, row.newest_us + has_stepped[index])]) / 2
+        share = later_shares[_count_earlier_times(times_us, row.newest_us + 1 if has_stepped[index] else row.confirmed_us)]
+        row.earlier_share = (share + later_shares[_count_earlier_times(times_us, row.newest_us + has_stepped[index])]) / 2
         share = probability * row.earlier_share
         if share * (square + variance[index] + spread[index]) > MIN_VARIANCE_SHARE * row.noise:
             row.shift += share * mean[index]
@@ -167,10 +175,3 @@ def apply_event(
                 # Until the old readings are renewed, a step may be a fault of its sensor.
                 rows[row_index].ambiguity += (1 - probability) * square * is_undecided
                 step.is_explained = True
-
-
-def create_observations(rows: RecordArray, steps: RecordArray, time_us: int, since_us: int) -> tuple[RecordArray, int]:
-    """Return what the readings show of an event at `time_us`, and how many of those, the first, are steps."""
-    observations = np.empty(len(rows) + len(steps) + 1, OBSERVATION_DTYPE)
-    step_count, count = list_observations(rows, steps, time_us, since_us, observations)
-    return observations[:count], step_count

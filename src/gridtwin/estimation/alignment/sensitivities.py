@@ -12,8 +12,9 @@ from scipy.sparse import csc_array, csr_array, diags_array
 from scipy.sparse.csgraph import connected_components
 from scipy.sparse.linalg import splu
 
-from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, Int64Array, RecordArray
+from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, Int64Array, RecordArray
 from gridtwin.estimation.alignment import likelihood, parameters
+from gridtwin.estimation.explanations.energization import label_components
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.region import Region, RegionBuilder
 from gridtwin.estimation.network.layout import OPEN
@@ -92,6 +93,7 @@ class Surroundings:
                 nodes[others],
             ]
         )
+        self._edges = self.end_node.ravel().astype(np.int32)
         self.bus_count = region.bus_count
         self.branch_ends = np.concatenate(
             [np.arange(paired_count), np.arange(paired_count, region.end_count).repeat(2)]
@@ -121,10 +123,8 @@ class Surroundings:
         capacities_mw[self.slack_nodes] = np.maximum(capacities_mw[self.slack_nodes], 1.0)
         self.capacity_shares = capacities_mw / max(capacities_mw.sum(), 1.0)
 
-    def label_parts(self, is_closed: BoolArray) -> IndexArray:
-        pairs = self.end_node[is_closed]
-        graph = csr_array((np.ones(len(pairs)), pairs.T), shape=(self.node_count, self.node_count))
-        return np.asarray(connected_components(graph, directed=False)[1])
+    def label_parts(self, is_closed: BoolArray) -> Int64Array:
+        return label_components(self._edges, is_closed, self.node_count)
 
     def find_supplied_nodes(self, is_closed: BoolArray, is_dead: BoolArray, is_changed: BoolArray) -> BoolArray:
         """Return the nodes that reach a generator over closed branches, without passing a dead node.
@@ -388,7 +388,6 @@ class Sensitivities:
         group["own_rows"], group["own_factors"] = self.element_rows[own][:, None, :] + parts, np.tile(flows, 2)
         group["scale"] = 1.0, parameters.REACTIVE_RATIO, parameters.REACTIVE_RATIO / 2
         # A closed branch carries most of a transfer back itself, so the amplitude must be larger for the same effect.
-        effects = np.zeros(2 * len(branches))
-        likelihood.measure_effects(self.responses, group[:, :2].flatten(), np.arange(len(self.buses)), effects)
+        effects = likelihood.measure_largest_effects(self.responses, group[:, :2].flatten())
         group["scale"][:, :2] /= np.clip(effects.reshape(-1, 2) / group["scale"][:, :2], MIN_BYPASS_SHARE, 1.0)
         return patterns, costs

@@ -1,20 +1,24 @@
-"""Calls each kernel of the alignment with empty arguments of its types."""
+"""Calls each kernel of the alignment with small arguments of its types."""
 
 import numpy as np
 
-from gridtwin.estimation.alignment import likelihood, observations
+from gridtwin.estimation.alignment import fitting, likelihood, observations
 from gridtwin.estimation.alignment.sensitivities import PATTERN_DTYPE
 
 
 def load_alignment_kernels() -> None:
-    responses, patterns = np.zeros((2, 2), np.float32), np.zeros((0, 2), PATTERN_DTYPE)
-    rows, steps = np.zeros(0, observations.ROW_DTYPE), np.zeros(0, observations.STEP_DTYPE)
-    observed, indices = np.zeros(0, likelihood.OBSERVATION_DTYPE), np.zeros(0, np.int64)
-    fits = likelihood.Fits(np.zeros(0), np.zeros((0, 2)), np.zeros((0, 2, 2)))
-    likelihood.fit_candidates(responses, patterns, fits.costs, observed, fits)
-    likelihood.predict_effects(responses, patterns, fits.costs, fits, indices, fits.factors)
-    likelihood.compute_gains(observed, fits.costs, fits.costs)
-    likelihood.measure_effects(responses, patterns.ravel(), indices, fits.costs)
-    observations.list_observations(rows, steps, 0, 0, observed)
-    observations.score_times(rows, steps, fits.costs, indices, 0, fits.costs)
-    observations.apply_event(rows, steps, np.zeros((3, 2)), np.zeros(1, np.int64), np.ones(1), 0, 1.0)
+    responses, patterns = np.zeros((2, 2), np.float32), np.zeros((1, 2), PATTERN_DTYPE)
+    rows, steps = np.zeros(2, observations.ROW_DTYPE), np.zeros(0, observations.STEP_DTYPE)
+    indices, scores, effects, flags = np.zeros(1, np.int64), np.ones(1), np.zeros((3, 2)), np.zeros(2, np.bool_)
+    readings = fitting.Readings(rows, steps, responses, np.zeros(2, np.uint8), np.zeros(2, np.int64))
+    likelihood.list_causes(responses, patterns, 0)
+    likelihood.measure_largest_effects(responses, patterns.ravel())
+    observations.score_times(rows, steps, effects[0], indices, 0, scores)
+    observations.apply_event(rows, steps, effects, indices, np.ones(1), 0, 1.0)
+    fitting.compute_shares(scores)
+    fitting.select_seed(steps, flags)
+    fitting.widen_shared_variances(rows, effects, 0)
+    fitting.mix_effects(readings, np.zeros((2, 1, 2)), scores)
+    fitting.fit_event(readings, likelihood.Candidates(patterns, 1.0, scores, indices), indices, indices, -1, 0)
+    fitting.is_location_open(rows, effects, 0)
+    fitting.has_new_step(steps, flags, effects, indices, flags, False)

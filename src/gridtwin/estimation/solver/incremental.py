@@ -20,6 +20,21 @@ from gridtwin.estimation.compilation import (
 )
 from gridtwin.estimation.parameters import MIN_PIVOT, MIN_WEIGHT, ROUNDING_RATIO
 from gridtwin.estimation.solver.patterns import Pattern
+from gridtwin.estimation.solver.vectors import (
+    Block,
+    add_blocks,
+    add_product,
+    create_block,
+    fill_block,
+    load_block,
+    load_repeated_pair,
+    multiply_blocks,
+    multiply_lanes,
+    sum_rows,
+    transpose_block,
+    unpack_block,
+    write_block,
+)
 
 
 class LeastSquares(NamedTuple):
@@ -68,7 +83,7 @@ def store_pair(table: FloatArray, index: int, first: float, second: float) -> No
 
 
 @compile_inline
-def _load_block(table: NDArray[Any], index: int) -> tuple[Any, Any, Any, Any]:
+def _load_quadruple(table: NDArray[Any], index: int) -> tuple[Any, Any, Any, Any]:
     return load_pair(table, 2 * widen_integer(index)) + load_pair(table, 2 * widen_integer(index) + 1)
 
 
@@ -79,9 +94,8 @@ def store_block(table: FloatArray, index: int, a0: float, a1: float, a2: float, 
 
 
 @compile_inline
-def _add_block(table: FloatArray, index: int, a0: float, a1: float, a2: float, a3: float) -> None:
-    t0, t1, t2, t3 = _load_block(table, index)
-    store_block(table, index, t0 + a0, t1 + a1, t2 + a2, t3 + a3)
+def _add_product(table: FloatArray, index: int, first: Block, second: Block) -> None:
+    write_block(table, index, add_product(load_block(table, index), first, second))
 
 
 @compile_inline
@@ -90,72 +104,68 @@ def _get_range(starts: IndexArray, index: int) -> range:
 
 
 @compile_inline
-def _load_weights(problem: LeastSquares, element: int) -> tuple[float, float]:
-    first, second = load_pair(problem.weights, element)
-    return first + MIN_WEIGHT, second + MIN_WEIGHT
+def _load_weights(problem: LeastSquares, element: int) -> Block:
+    """Return the block with an element's two weights in each row."""
+    return add_blocks(load_repeated_pair(problem.weights, element), fill_block(MIN_WEIGHT))
 
 
 @compile_inline
 def _assemble_column(pattern: Pattern, problem: LeastSquares, column: int) -> tuple[float, float]:
     """Set a column of H' W H in `factor`, and return its part of H' W `mismatches`."""
+    jacobian, gradient = problem.jacobian, fill_block(0.0)
     for block in _get_range(pattern.column_start, column):
-        store_block(problem.factor, block, 0.0, 0.0, 0.0, 0.0)
+        write_block(problem.factor, block, gradient)
     for pair in _get_range(pattern.pair_start, column):
-        left, right, block, element = _load_block(pattern.pairs, pair)
-        w0, w1 = _load_weights(problem, element)
-        a0, a1, a2, a3 = _load_block(problem.jacobian, left)
-        b0, b1, b2, b3 = _load_block(problem.jacobian, right)
-        b0, b1, b2, b3 = w0 * b0, w0 * b1, w1 * b2, w1 * b3
-        _add_block(problem.factor, block, a0 * b0 + a2 * b2, a0 * b1 + a2 * b3, a1 * b0 + a3 * b2, a1 * b1 + a3 * b3)
-    y0 = y1 = 0.0
+        left, right, block, element = _load_quadruple(pattern.pairs, pair)
+        weighted = multiply_lanes(transpose_block(load_block(jacobian, left)), _load_weights(problem, element))
+        _add_product(problem.factor, block, weighted, load_block(jacobian, right))
     for position in _get_range(pattern.column_entry_start, column):
         entry, element = load_pair(pattern.column_entries, position)
-        (w0, w1), (r0, r1) = _load_weights(problem, element), load_pair(problem.mismatches, element)
-        a0, a1, a2, a3 = _load_block(problem.jacobian, entry)
-        y0, y1 = y0 + (a0 * w0 * r0 + a2 * w1 * r1), y1 + (a1 * w0 * r0 + a3 * w1 * r1)
-    return y0, y1
+        weighted = multiply_lanes(_load_weights(problem, element), load_repeated_pair(problem.mismatches, element))
+        gradient = add_blocks(gradient, multiply_lanes(transpose_block(load_block(jacobian, entry)), weighted))
+    return sum_rows(gradient)
 
 
 @compile_inline
 def _eliminate_column(pattern: Pattern, problem: LeastSquares, column: int) -> None:
     factor, diagonal = problem.factor, pattern.column_start[column]
     y0, y1 = _assemble_column(pattern, problem, column)
-    d0, _, _, d3 = _load_block(factor, diagonal)
+    d0, _, _, d3 = _load_quadruple(factor, diagonal)
     sign, min_pivot = pattern.signs[column], max(MIN_PIVOT, ROUNDING_RATIO * max(d0, d3))
     min_first, min_second = (min_pivot, min_pivot) if sign > 0 else (-d0, -d3)
+    known = fill_block(0.0)
     for update in _get_range(pattern.update_start, column):
         first, source = load_pair(pattern.updates, update)
-        b0, b1, b2, b3 = _load_block(factor, first)
-        x0, x1 = load_pair(problem.forward, source)
-        y0, y1 = y0 - (b0 * x0 + b1 * x1), y1 - (b2 * x0 + b3 * x1)
-        scale, block = -pattern.signs[source], widen_integer(first)
-        b0, b1, b2, b3 = scale * b0, scale * b1, scale * b2, scale * b3
+        left, block = load_block(factor, first), widen_integer(first)
+        known = add_blocks(known, multiply_lanes(left, load_repeated_pair(problem.forward, source)))
+        right = multiply_lanes(transpose_block(left), fill_block(-pattern.signs[source]))
         for position in _get_range(pattern.target_start, first):
-            a0, a1, a2, a3 = _load_block(factor, block)
-            target, block = pattern.targets[position], block + 1
-            _add_block(factor, target, a0 * b0 + a1 * b1, a0 * b2 + a1 * b3, a2 * b0 + a3 * b1, a2 * b2 + a3 * b3)
-    d0, _, d2, d3 = _load_block(factor, diagonal)
+            _add_product(factor, pattern.targets[position], load_block(factor, block), right)
+            block += 1
+    (d0, _, d2, d3), (x0, x1) = _load_quadruple(factor, diagonal), sum_rows(known)
     t0 = 1 / math.sqrt(max(sign * d0, min_first))
     t3 = 1 / math.sqrt(max(sign * d3 - (d2 * t0) ** 2, min_second))
     t2 = -sign * d2 * t0 * t0 * t3
-    store_block(factor, diagonal, t0, 0.0, t2, t3)
-    store_pair(problem.forward, column, sign * t0 * y0, sign * (t2 * y0 + t3 * y1))
+    write_block(factor, diagonal, create_block(t0, 0.0, t2, t3))
+    store_pair(problem.forward, column, sign * t0 * (y0 - x0), sign * (t2 * (y0 - x0) + t3 * (y1 - x1)))
     for block in range(diagonal + 1, pattern.column_start[column + 1]):
-        a0, a1, a2, a3 = _load_block(factor, block)
-        store_block(factor, block, a0 * t0, a0 * t2 + a1 * t3, a2 * t0, a2 * t2 + a3 * t3)
+        write_block(factor, block, multiply_blocks(load_block(factor, block), create_block(t0, t2, 0.0, t3)))
 
 
 @compile_inline
 def _substitute_backward(pattern: Pattern, factor: FloatArray, forward: FloatArray, solution: FloatArray) -> None:
     for column in range(len(pattern.column_start) - 2, -1, -1):
-        diagonal, sign, (y0, y1) = pattern.column_start[column], pattern.signs[column], load_pair(forward, column)
-        y0, y1 = sign * y0, sign * y1
+        diagonal, sign, known = pattern.column_start[column], pattern.signs[column], fill_block(0.0)
         for block in range(pattern.column_start[column + 1] - 1, diagonal, -1):
-            a0, a1, a2, a3 = _load_block(factor, block)
-            x0, x1 = load_pair(solution, pattern.block_row[make_unsigned(block)])
-            y0, y1 = y0 - (a0 * x0 + a2 * x1), y1 - (a1 * x0 + a3 * x1)
-        t0, _, t2, t3 = _load_block(factor, diagonal)
-        store_pair(solution, column, sign * (t0 * y0 + t2 * y1), sign * t3 * y1)
+            values = load_repeated_pair(solution, pattern.block_row[make_unsigned(block)])
+            known = add_blocks(known, multiply_lanes(transpose_block(load_block(factor, block)), values))
+        (t0, _, t2, t3), (y0, y1), (x0, x1) = (
+            _load_quadruple(factor, diagonal),
+            load_pair(forward, column),
+            sum_rows(known),
+        )
+        y0, y1 = y0 - sign * x0, y1 - sign * x1
+        store_pair(solution, column, t0 * y0 + t2 * y1, t3 * y1)
 
 
 @compile_entry
@@ -176,60 +186,53 @@ def solve_problem(pattern: Pattern, problem: LeastSquares) -> float:
     _substitute_backward(pattern, problem.factor, problem.forward, problem.step)
     squares = 0.0
     for element in range(len(problem.is_changed)):
-        r0, r1 = load_pair(problem.mismatches, element)
+        change = fill_block(0.0)
         for entry in _get_range(pattern.entry_start, element):
-            a0, a1, a2, a3 = _load_block(problem.jacobian, entry)
-            x0, x1 = load_pair(problem.step, pattern.entry_variable[entry])
-            r0, r1 = r0 - (a0 * x0 + a1 * x1), r1 - (a2 * x0 + a3 * x1)
-        store_pair(problem.residuals, element, r0, r1)
-        w0, w1 = load_pair(problem.weights, element)
-        squares += w0 * r0 * r0 + w1 * r1 * r1
+            step = load_repeated_pair(problem.step, pattern.entry_variable[entry])
+            change = add_blocks(change, multiply_lanes(load_block(problem.jacobian, entry), step))
+        (r0, r1), (x0, x1), (w0, w1) = (
+            load_pair(problem.mismatches, element),
+            sum_rows(change),
+            load_pair(problem.weights, element),
+        )
+        store_pair(problem.residuals, element, r0 - x0, r1 - x1)
+        squares += w0 * (r0 - x0) ** 2 + w1 * (r1 - x1) ** 2
     return squares
 
 
 @compile_entry
 def compute_row_variances(pattern: Pattern, problem: LeastSquares, variances: FloatArray) -> None:
     """Invert the gain matrix on the factor's pattern (Takahashi), and set the variance of each row's estimate."""
-    factor, covariance, unit = problem.factor, problem.covariance, problem.unit
+    factor, covariance, unit, jacobian = problem.factor, problem.covariance, problem.unit, problem.jacobian
     variances[:], identity = 0.0, len(pattern.entry_variable)
     for column in range(len(pattern.column_start) - 2, -1, -1):
         diagonal, stop = widen_integer(pattern.column_start[column]), widen_integer(pattern.column_start[column + 1])
-        (t0, _, t2, t3), sign = _load_block(factor, diagonal), pattern.signs[column]
-        d0, d1, d3 = sign * (t0 * t0 + t2 * t2), sign * t2 * t3, sign * t3 * t3
-        t0, t2, t3 = -sign * t0, -sign * t2, -sign * t3
+        inverse, sign = load_block(factor, diagonal), pattern.signs[column]
+        own = multiply_blocks(transpose_block(inverse), multiply_lanes(inverse, fill_block(sign)))
+        inverse = multiply_lanes(inverse, fill_block(-sign))
         for block in range(diagonal + 1, stop):
-            a0, a1, a2, a3 = _load_block(factor, block)
-            store_block(unit, block - diagonal, a0 * t0 + a1 * t2, a1 * t3, a2 * t0 + a3 * t2, a3 * t3)
-            store_block(covariance, block, 0.0, 0.0, 0.0, 0.0)
+            write_block(unit, block - diagonal, multiply_blocks(load_block(factor, block), inverse))
+            write_block(covariance, block, fill_block(0.0))
         for block in range(diagonal + 1, stop):
-            shift = pattern.target_start[make_unsigned(block)] - block
-            u0, u1, u2, u3 = _load_block(unit, block - diagonal)
-            z0, z1, _, z3 = _load_block(covariance, pattern.targets[make_unsigned(shift + block)])
-            s0, s1, s2, s3 = _load_block(covariance, block)
-            s0, s1 = s0 + (z0 * u0 + z1 * u2), s1 + (z0 * u1 + z1 * u3)
-            s2, s3 = s2 + (z1 * u0 + z3 * u2), s3 + (z1 * u1 + z3 * u3)
+            shift, multiplier = pattern.target_start[make_unsigned(block)] - block, load_block(unit, block - diagonal)
+            known = load_block(covariance, pattern.targets[make_unsigned(shift + block)])
+            total = add_product(load_block(covariance, block), known, multiplier)
             for other in range(block + 1, stop):
-                z0, z1, z2, z3 = _load_block(covariance, pattern.targets[make_unsigned(shift + other)])
-                v0, v1, v2, v3 = _load_block(unit, other - diagonal)
-                _add_block(
-                    covariance, other, z0 * u0 + z1 * u2, z0 * u1 + z1 * u3, z2 * u0 + z3 * u2, z2 * u1 + z3 * u3
-                )
-                s0, s1 = s0 + (z0 * v0 + z2 * v2), s1 + (z0 * v1 + z2 * v3)
-                s2, s3 = s2 + (z1 * v0 + z3 * v2), s3 + (z1 * v1 + z3 * v3)
-            store_block(covariance, block, s0, s1, s2, s3)
-            d0, d1, d3 = d0 + (u0 * s0 + u2 * s2), d1 + (u0 * s1 + u2 * s3), d3 + (u1 * s1 + u3 * s3)
-        store_block(covariance, diagonal, d0, d1, d1, d3)
+                known = load_block(covariance, pattern.targets[make_unsigned(shift + other)])
+                _add_product(covariance, other, known, multiplier)
+                total = add_blocks(total, multiply_blocks(transpose_block(known), load_block(unit, other - diagonal)))
+            write_block(covariance, block, total)
+            own = add_product(own, transpose_block(multiplier), total)
+        d0, d1, _, d3 = unpack_block(own)
+        write_block(covariance, diagonal, create_block(d0, d1, d1, d3))
         for pair in _get_range(pattern.pair_start, column):
-            left, right, block, element = _load_block(pattern.pairs, pair)
-            a0, a1, a2, a3 = _load_block(problem.jacobian, left)
-            b0, b1, b2, b3 = _load_block(problem.jacobian, right)
-            z0, z1, z2, z3 = _load_block(covariance, block)
+            left, right, block, element = _load_quadruple(pattern.pairs, pair)
+            product = multiply_blocks(load_block(jacobian, left), load_block(covariance, block))
+            v0, v1 = sum_rows(multiply_lanes(product, load_block(jacobian, right)))
             # With a multiplier, the variance is H times the covariance of the variables and the multiplier.
             count = 1.0 + ((block != diagonal) & (max(left, right) < identity)) - (left > identity)
             first, second = load_pair(variances, element)
-            first += count * (a0 * (z0 * b0 + z1 * b1) + a1 * (z2 * b0 + z3 * b1))
-            second += count * (a2 * (z0 * b2 + z1 * b3) + a3 * (z2 * b2 + z3 * b3))
-            store_pair(variances, element, first, second)
+            store_pair(variances, element, first + count * v0, second + count * v1)
 
 
 @compile_entry
@@ -246,15 +249,15 @@ def compute_row_covariance(pattern: Pattern, problem: LeastSquares, first_row: i
     for column in range(len(is_dirty)):
         if is_dirty[column]:
             diagonal, is_dirty[column] = pattern.column_start[column], False
-            t0, _, t2, t3 = _load_block(problem.factor, diagonal)
-            x0, x1, y0, y1 = _load_block(unit, column)
+            t0, _, t2, t3 = _load_quadruple(problem.factor, diagonal)
+            x0, x1, y0, y1 = _load_quadruple(unit, column)
             x0, x1, y0, y1 = -t0 * x0, -t2 * x0 - t3 * x1, -t0 * y0, -t2 * y0 - t3 * y1
             sign = pattern.signs[column]
             covariance += sign * (x0 * y0 + x1 * y1)
             x0, x1, y0, y1 = sign * x0, sign * x1, sign * y0, sign * y1
             for block in range(diagonal + 1, pattern.column_start[column + 1]):
-                target, (a0, a1, a2, a3) = pattern.block_row[block], _load_block(problem.factor, block)
-                _add_block(unit, target, a0 * x0 + a1 * x1, a2 * x0 + a3 * x1, a0 * y0 + a1 * y1, a2 * y0 + a3 * y1)
+                target = pattern.block_row[block]
+                _add_product(unit, target, create_block(x0, x1, y0, y1), transpose_block(load_block(problem.factor, block)))
                 is_dirty[target] = True
     return covariance
 
@@ -264,7 +267,7 @@ def compute_occam_term(pattern: Pattern, problem: LeastSquares) -> float:
     """Return ln det(gain) plus the log variances of all rows: the part of -2 ln(marginal likelihood) without data."""
     total = 0.0
     for diagonal in pattern.column_start[:-1]:
-        t0, _, _, t3 = _load_block(problem.factor, diagonal)
+        t0, _, _, t3 = _load_quadruple(problem.factor, diagonal)
         total -= 2 * math.log(t0 * t3)
     for element in range(len(problem.is_changed)):
         w0, w1 = load_pair(problem.weights, element)
