@@ -35,6 +35,15 @@ def record_signatures(run: Callable[[], None]) -> Signatures:
         _recordings.pop()
 
 
+def load_kernel(kernel: Callable[..., Any], *arguments: Any) -> None:
+    """Compile, load or record `kernel` for the types of `arguments`, without running it."""
+    dispatcher, signature = vars(kernel)["__wrapped__"], tuple(map(numba.typeof, arguments))
+    if _recordings:
+        _recordings[-1][dispatcher] = signature
+    else:
+        dispatcher.compile(signature)
+
+
 class _KernelType(numba.types.Dispatcher):  # type: ignore[misc]
     """Lets a kernel call another, with the one signature that Python uses too: a constant argument is no new type."""
 

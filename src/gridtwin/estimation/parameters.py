@@ -169,10 +169,10 @@ MAX_PROMPT_AGE_US = 2 * EVENT_SPREAD_US
 CHANGE_PROFILES = (
     ChangeProfile(0.0, 0.0, 1.0, 0.7, 0, is_one_event=True, trusts_silence=True, has_lone_steps=False),
     ChangeProfile(
-        8.0, 1.4, 1.5, 0.85, 0, is_one_event=False, trusts_silence=True, has_lone_steps=False, shift_factor=15
+        8.0, 1.4, 1.5, 0.85, 0, is_one_event=False, trusts_silence=True, has_lone_steps=False, shift_factor=15.0
     ),
     ChangeProfile(
-        14.0, 1.7, 1.2, 0.75, 0, is_one_event=True, trusts_silence=False, has_lone_steps=False, shift_factor=15
+        14.0, 1.7, 1.2, 0.75, 0, is_one_event=True, trusts_silence=False, has_lone_steps=False, shift_factor=15.0
     ),
     ChangeProfile(
         30.0,
@@ -183,7 +183,7 @@ CHANGE_PROFILES = (
         is_one_event=False,
         trusts_silence=False,
         has_lone_steps=True,
-        shift_factor=100,
+        shift_factor=100.0,
     ),
 )
 """Fitted. The first concerns only readings that cannot have shown the change, so every explanation contains it."""

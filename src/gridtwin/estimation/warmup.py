@@ -8,17 +8,11 @@ from typing import Any
 
 import numpy as np
 
-from gridtwin.estimation.alignment.warmup import load_alignment_kernels
-from gridtwin.estimation.boundary.blocks import Boundary
 from gridtwin.estimation.compilation import record_signatures
 from gridtwin.estimation.estimator import Estimator
-from gridtwin.estimation.explanations.changes import TARGET_DTYPE, compute_reaches
-from gridtwin.estimation.explanations.proposals import Priors, rank_local_hypotheses
-from gridtwin.estimation.explanations.region import RegionBuilder
-from gridtwin.estimation.explanations.score import Assumptions, Scorer
+from gridtwin.estimation.explanations.warmup import load_search_kernels
 from gridtwin.estimation.local import estimate_frames
-from gridtwin.estimation.network.corrections import set_own_corrections
-from gridtwin.estimation.network.layout import CORRECTION_DTYPE, TIE_END_DTYPE
+from gridtwin.estimation.network.layout import TIE_END_DTYPE
 from gridtwin.model.frame import BREAKER_EVIDENCE_DTYPE, EXCLUDED_DTYPE, QUANTITY_DTYPE, Frame
 from gridtwin.model.grid import Branches, Buses, Generators, Grid, Substations
 from gridtwin.model.sensors import SensorKind, Sensors
@@ -51,24 +45,6 @@ def _create_system() -> System:
     )
 
 
-def _call_search_kernels(estimator: Estimator) -> None:
-    """A search itself cannot run on placeholder results, so this calls its kernels one by one."""
-    system, areas = estimator.system, [estimator.get_area(index) for index in range(2)]
-    region = RegionBuilder(system, Boundary(system), np.ones(2, np.bool_)).get_region(0, 0)
-    evidence = region.gather_evidence({area.index: area.collect_evidence() for area in areas})
-    evidence.ends["impedance"] = evidence.ends["tap"] = evidence.readings["variance"] = 1
-    scorer = Scorer(region, evidence, 1.0)
-    assumptions = Assumptions(scorer.measured, scorer.measured, np.zeros(1, np.uint8), np.zeros(1))
-    analysis = scorer.analyze(assumptions, scorer.solve(assumptions, scorer.create_start(assumptions), 1))
-    priors = Priors._make([scorer.measured, *[np.ones(2)] * 2, *[np.ones(1)] * 2, np.ones(2), *[1.0] * 5])
-    rank_local_hypotheses(region.layout, priors, analysis)
-    scorer.compute_occam_term()
-    compute_reaches(np.zeros(0, TARGET_DTYPE), region.hop_counts, np.zeros(0, np.int64), np.zeros((3, 2)), np.zeros(0))
-    scorer.compute_covariance(0, 0)
-    load_alignment_kernels()
-    set_own_corrections(areas[0].tables, np.zeros(2, CORRECTION_DTYPE), np.zeros(1, np.complex128))
-
-
 def call_kernels() -> None:
     system = _create_system()
     quantities = np.zeros(1, QUANTITY_DTYPE)
@@ -77,7 +53,8 @@ def call_kernels() -> None:
     # While signatures are recorded, placeholder results would fail the bad-data tests and start a search.
     estimator = Estimator(system, rejects_bad_data=False)
     estimate_frames(system, [frame, frame], 1, estimator, is_live=True)
-    _call_search_kernels(estimator)
+    evidence = {index: estimator.get_area(index).collect_evidence() for index in range(2)}
+    load_search_kernels(system, evidence, estimator.get_area(0).tables)
     estimator.get_area(0).load_fault_kernels(np.zeros(2, TIE_END_DTYPE))
 
 

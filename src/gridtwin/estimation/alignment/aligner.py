@@ -187,7 +187,9 @@ class Aligner:
         is_omitted = ~is_usable[region_steps["row"] // 2]
         omitted_steps = region_steps[is_omitted & (region_steps["end_age_us"] < max_age_us)]
         region_steps = region_steps[~is_omitted]
-        rows = _create_rows(model, readings[model.elements].ravel(), is_usable[model.elements].repeat(2), as_of_us)
+        rows = _create_rows(
+            model, readings.take(model.elements, axis=0).ravel(), is_usable[model.elements].repeat(2), as_of_us
+        )
         steps = _create_steps(model, rows, region_steps, as_of_us)
         fit = EventFit(model, rows, steps, as_of_us)
         switched_us = evidence.ends["change_age_us"][self._network.branch_ends].min(axis=1) - EVENT_SPREAD_US

@@ -10,7 +10,13 @@ from gridtwin.estimation.alignment import likelihood, parameters
 from gridtwin.estimation.alignment.likelihood import OBSERVATION_DTYPE, Candidates, compute_gain
 from gridtwin.estimation.alignment.observations import add_interval, list_observations, score_times
 from gridtwin.estimation.alignment.sensitivities import CURRENT
-from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_helper, compile_inline
+from gridtwin.estimation.compilation import (
+    compile_allocating,
+    compile_allocating_helper,
+    compile_entry,
+    compile_helper,
+    compile_inline,
+)
 from gridtwin.estimation.parameters import MARGIN, RIVAL_SIGMAS, STEP_SIGMAS
 
 _TIE_SCORE = 2e-6
@@ -41,7 +47,7 @@ class FittedEvent(NamedTuple):
     """Those that it has probably opened, although their statuses have not changed."""
 
 
-@compile_helper
+@compile_allocating_helper
 def _find_best_time(scores: FloatArray) -> int:
     """Return the middle one of the indices with the highest score."""
     limit, tie_count = scores.max() - _TIE_SCORE, 0
@@ -89,7 +95,7 @@ def select_seed(steps: RecordArray, is_open: BoolArray) -> int:
     return seed
 
 
-@compile_allocating
+@compile_allocating_helper
 def _list_smallest(keys: FloatArray, max_count: int, margin: float) -> Int64Array:
     """Return the indices of at most `max_count` keys that are within `margin` of the smallest, in ascending order."""
     order, count = np.empty(max_count + 1, np.int64), 0
@@ -103,7 +109,7 @@ def _list_smallest(keys: FloatArray, max_count: int, margin: float) -> Int64Arra
     return order[:count]
 
 
-@compile_allocating
+@compile_allocating_helper
 def _observe_event(readings: Readings, time_us: int, since_us: int, seed_row: int) -> tuple[RecordArray, RecordArray]:
     """Return all observations, and those of the largest steps. Both start with the seed, or else the largest step."""
     observations = np.empty(len(readings.rows) + len(readings.steps) + 1, OBSERVATION_DTYPE)
@@ -121,7 +127,7 @@ def _observe_event(readings: Readings, time_us: int, since_us: int, seed_row: in
     return observations[:count], largest
 
 
-@compile_helper
+@compile_allocating_helper
 def _guess_time(steps: RecordArray, times_us: Int64Array, scores: FloatArray) -> int:
     """Return the index of the time that most of the open steps share."""
     scores[:] = 0.0
@@ -134,7 +140,7 @@ def _guess_time(steps: RecordArray, times_us: Int64Array, scores: FloatArray) ->
     return _find_best_time(scores)
 
 
-@compile_allocating
+@compile_allocating_helper
 def _measure_excess_gain(observations: RecordArray, effects: FloatArray, gateways: Int64Array) -> float:
     """Return the part of an event's gain that faults of whole gateways would have too.
 

@@ -154,8 +154,12 @@ def apply_event(
             continue
         # A reading that is not certainly older may already contain the change, or refute it.
         # One with a step across the most probable time precedes the event only at the times after that step.
-        share = later_shares[_count_earlier_times(times_us, row.newest_us + 1 if has_stepped[index] else row.confirmed_us)]
-        row.earlier_share = (share + later_shares[_count_earlier_times(times_us, row.newest_us + has_stepped[index])]) / 2
+        share = later_shares[
+            _count_earlier_times(times_us, row.newest_us + 1 if has_stepped[index] else row.confirmed_us)
+        ]
+        row.earlier_share = (
+            share + later_shares[_count_earlier_times(times_us, row.newest_us + has_stepped[index])]
+        ) / 2
         share = probability * row.earlier_share
         if share * (square + variance[index] + spread[index]) > MIN_VARIANCE_SHARE * row.noise:
             row.shift += share * mean[index]

@@ -6,6 +6,9 @@ from gridtwin.arrays import BoolArray, RecordArray
 from gridtwin.estimation.alignment.events import Operation
 from gridtwin.estimation.alignment.parameters import CLOCK_TOLERANCE_US, MAX_SEED_COUNT
 from gridtwin.estimation.alignment.sensitivities import VOLTAGE, Sensitivities
+from gridtwin.estimation.explanations.reductions import (
+    match_values,
+)
 from gridtwin.estimation.parameters import EVENT_SPREAD_US
 
 
@@ -21,15 +24,17 @@ def list_transfers(
     `steps` (`evidence.STEP_DTYPE`) are those of the omitted parts. `reports` has the nodes and the time window of each
     reported change.
     """
+    if len(steps) == 0:
+        return []
     rows, sizes = model.element_rows[steps["row"] // 2], np.abs(steps["change"])
     parts, is_open = model.omitted_parts[model.buses[rows]], ~steps["is_suspect"]
     starts_us, ends_us = np.int64(as_of_us) - steps["start_age_us"], np.int64(as_of_us) - steps["end_age_us"]
 
     def find_related_steps(nodes: list[int], window_us: tuple[int, int]) -> BoolArray:
         is_simultaneous = (starts_us <= window_us[1]) & (window_us[0] <= ends_us)
-        return np.asarray(is_simultaneous & np.isin(parts, model.omitted_parts[nodes]))
+        return np.asarray(is_simultaneous & match_values(parts, model.omitted_parts[nodes]))
 
-    for nodes, (start_us, end_us) in reports if len(steps) else ():
+    for nodes, (start_us, end_us) in reports:
         is_open &= ~find_related_steps(nodes, (start_us, end_us + EVENT_SPREAD_US))
     transfers, sizes = list[Operation](), sizes * (model.quantities[rows] != VOLTAGE)
     while (sizes * is_open).any() and len(transfers) < MAX_SEED_COUNT:

@@ -1,9 +1,10 @@
-"""Calls each kernel of the alignment with small arguments of its types."""
+"""Compiles or loads each kernel of the alignment."""
 
 import numpy as np
 
 from gridtwin.estimation.alignment import fitting, likelihood, observations
 from gridtwin.estimation.alignment.sensitivities import PATTERN_DTYPE
+from gridtwin.estimation.compilation import load_kernel
 
 
 def load_alignment_kernels() -> None:
@@ -11,14 +12,16 @@ def load_alignment_kernels() -> None:
     rows, steps = np.zeros(2, observations.ROW_DTYPE), np.zeros(0, observations.STEP_DTYPE)
     indices, scores, effects, flags = np.zeros(1, np.int64), np.ones(1), np.zeros((3, 2)), np.zeros(2, np.bool_)
     readings = fitting.Readings(rows, steps, responses, np.zeros(2, np.uint8), np.zeros(2, np.int64))
-    likelihood.list_causes(responses, patterns, 0)
-    likelihood.measure_largest_effects(responses, patterns.ravel())
-    observations.score_times(rows, steps, effects[0], indices, 0, scores)
-    observations.apply_event(rows, steps, effects, indices, np.ones(1), 0, 1.0)
-    fitting.compute_shares(scores)
-    fitting.select_seed(steps, flags)
-    fitting.widen_shared_variances(rows, effects, 0)
-    fitting.mix_effects(readings, np.zeros((2, 1, 2)), scores)
-    fitting.fit_event(readings, likelihood.Candidates(patterns, 1.0, scores, indices), indices, indices, -1, 0)
-    fitting.is_location_open(rows, effects, 0)
-    fitting.has_new_step(steps, flags, effects, indices, flags, False)
+    load_kernel(likelihood.list_causes, responses, patterns, 0)
+    load_kernel(likelihood.measure_largest_effects, responses, patterns.ravel())
+    load_kernel(observations.score_times, rows, steps, effects[0], indices, 0, scores)
+    load_kernel(observations.apply_event, rows, steps, effects, indices, np.ones(1), 0, 1.0)
+    load_kernel(fitting.compute_shares, scores)
+    load_kernel(fitting.select_seed, steps, flags)
+    load_kernel(fitting.widen_shared_variances, rows, effects, 0)
+    load_kernel(fitting.mix_effects, readings, np.zeros((2, 1, 2)), scores)
+    load_kernel(
+        fitting.fit_event, readings, likelihood.Candidates(patterns, 1.0, scores, indices), indices, indices, -1, 0
+    )
+    load_kernel(fitting.is_location_open, rows, effects, 0)
+    load_kernel(fitting.has_new_step, steps, flags, effects, indices, flags, False)

@@ -14,6 +14,9 @@ from gridtwin.arrays import FloatArray
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.connections import analyze_explanation
 from gridtwin.estimation.explanations.hypotheses import Explanation, Hypothesis, Kind
+from gridtwin.estimation.explanations.reductions import (
+    reduce_any,
+)
 from gridtwin.estimation.explanations.score import Analysis
 from gridtwin.estimation.explanations.search import Search, Steps
 
@@ -29,7 +32,7 @@ def score_alternatives(search: Search) -> Steps[None]:
     best = plausible[0]
     symptoms = frozenset(item for item in best if _lacks_signature(search, item))
     for cluster in search.list_clusters(symptoms):
-        if all(item.kind <= Kind.METER and _has_stepped(search, item) for item in cluster) and len(cluster) == 1:
+        if len(cluster) == 1 and search.hypotheses.has_step(*cluster):
             continue
         others = search.best - cluster
         analysis = search.get_analysis(others) or analyze_explanation(search, others)
@@ -47,10 +50,6 @@ def score_alternatives(search: Search) -> Steps[None]:
         yield from _score_voltage_ratio(search, voltage_faults[fault], fault)
 
 
-def _has_stepped(search: Search, hypothesis: Hypothesis) -> bool:
-    return bool(search.scorer.evidence.readings["step_size"].flat[search.hypotheses.get_effect(hypothesis)[0]].any())
-
-
 def _lacks_signature(search: Search, hypothesis: Hypothesis) -> bool:
     """A wiring fault's steps make the gateways around it look unresponsive, so that is no signature."""
     if hypothesis.kind == Kind.FAILED_GATEWAY:
@@ -61,7 +60,7 @@ def _lacks_signature(search: Search, hypothesis: Hypothesis) -> bool:
 def _score_impedances(search: Search, others: Explanation, analysis: Analysis) -> Steps[None]:
     """A gross error changes its branch's flow, so the linear prediction of its gain is too low."""
     layout, best = search.scorer.region.layout, search.best
-    gains = analysis.gains[layout.link_start : layout.balance_start].sum(axis=1)
+    gains = np.add(*analysis.gains[layout.link_start : layout.balance_start].T)
     limit = max(parameters.MARGIN, MIN_GAIN_SHARE * (analysis.fit.squares - search.get_fit(best).squares))
     for branch in np.argsort(-gains, kind="stable")[:MAX_TRIAL_COUNT].tolist():
         if gains[branch] < limit or any(item[:2] == (Kind.IMPEDANCE, branch) for item in others):
@@ -86,10 +85,12 @@ def _generate_exchanges(search: Search, analysis: Analysis) -> Iterator[FloatArr
     region, measured = search.scorer.region, analysis.assumptions.measured
     misfit = analysis.fit.squares - search.get_fit(search.best).squares
     powers = np.arange(region.bus_count, region.layout.current_start)
-    powers = powers[analysis.gains[powers].sum(axis=1) > parameters.MARGIN]
+    powers = powers[np.add(*analysis.gains[powers].T) > parameters.MARGIN]
     if misfit < parameters.MARGIN or len(powers) < 2:
         return
-    pairs = powers[np.column_stack(np.triu_indices(len(powers), 1))]
+    gateways = search.hypotheses.gateways[powers]
+    is_pair = reduce_any(gateways[:, None] == gateways) & (powers[:, None] < powers)
+    pairs = powers[np.argwhere(is_pair)]
     gateways = search.hypotheses.gateways[pairs]
     is_possible = analysis.weights[pairs].all(axis=1) & (gateways[:, 0] == gateways[:, 1])
     gradients = (analysis.weights * analysis.residuals)[pairs]

@@ -13,36 +13,37 @@ from gridtwin.arrays import BoolArray, ByteArray, ComplexArray, FloatArray, Int6
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.alternatives import score_alternatives
 from gridtwin.estimation.explanations.connections import find_connection_doubts, free_connections
-from gridtwin.estimation.explanations.energization import find_idle_buses, find_impossible_openings, find_live_readings
-from gridtwin.estimation.explanations.equations import ANY_POSITION, CLOSED_BRANCH
-from gridtwin.estimation.explanations.evidence import Evidence
+from gridtwin.estimation.explanations.energization import find_impossible_openings
+from gridtwin.estimation.explanations.equations import CLOSED_BRANCH
 from gridtwin.estimation.explanations.hypotheses import GATEWAY_KINDS, KNOWN_CHANGE, Explanation, Hypothesis, Kind
 from gridtwin.estimation.explanations.model_errors import close_outer_loops, compute_angle_variances, score_model_levels
 from gridtwin.estimation.explanations.newer_readings import find_unconfirmed_faults
 from gridtwin.estimation.explanations.openings import bound_openings
-from gridtwin.estimation.explanations.position_ages import compute_position_ages_us
+from gridtwin.estimation.explanations.positions import compute_position_ages_us, resolve_positions
 from gridtwin.estimation.explanations.protection import find_angle_conflicts, measure_protection_variances
+from gridtwin.estimation.explanations.reductions import (
+    match_values,
+    reduce_all,
+    reduce_any,
+    reduce_min,
+)
 from gridtwin.estimation.explanations.rivals import divide_rivals, measure_rival_variances
-from gridtwin.estimation.explanations.score import Analysis, Assumptions
+from gridtwin.estimation.explanations.score import Analysis
 from gridtwin.estimation.explanations.search import Search, Steps
 from gridtwin.estimation.explanations.status_scans import measure_closing_variances
 from gridtwin.estimation.explanations.transformations import check_transformations
 from gridtwin.estimation.explanations.unknown_settings import find_estimated_settings
 from gridtwin.estimation.explanations.zeros import find_unrefuted_readings
 from gridtwin.estimation.network.layout import (
-    ALL_HYPOTHESES,
     BOTH_CLOSED,
     CLOSED,
     CORRECTION_DTYPE,
-    FROM_CLOSED,
     OPEN,
-    TO_CLOSED,
     UNREPORTED,
 )
 from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.state import SettingKind
 
-MAX_RESOLUTION_COUNT = 3
 PARAMETER_KINDS = frozenset({Kind.SHUNT, Kind.TAP, Kind.SHIFT, Kind.IMPEDANCE, Kind.MODEL})
 SENSOR_KINDS = frozenset({Kind.SENSOR, Kind.METER})
 LASTING_KINDS = frozenset({Kind.SHUNT, Kind.LOAD, Kind.TAP, Kind.SHIFT, Kind.IMPEDANCE})
@@ -101,15 +102,11 @@ class Conclusion:
 
 def conclude_search(
     search: Search,
-    own: Evidence,
     frozen: Explanation,
     find_openings: Callable[[BoolArray], Int64Array],
     was_rejected: BoolArray,
 ) -> Steps[Conclusion]:
-    """`own` is the evidence of the region's area, and only supplies the shapes. `frozen` is granted at any cost.
-
-    `was_rejected` is the `is_rejected` of the area's previous conclusion.
-    """
+    """`frozen` is granted at any cost. `was_rejected` is the `is_rejected` of the area's previous conclusion."""
     yield from score_alternatives(search)
     hypotheses, region = search.hypotheses, search.scorer.region
     plausible, layout, source = search.list_plausible(), region.layout, region.own
@@ -142,14 +139,15 @@ def conclude_search(
     openings = find_openings(is_near)
     reports[openings] = UNREPORTED
     # The trip that a frozen gateway has missed may have left the far status stuck too.
-    is_disputed = np.isin(hypotheses.branch_ends["gateway"], [item.subject for item in frozen])
+    is_disputed = match_values(hypotheses.branch_ends["gateway"], [item.subject for item in frozen])
     reports[is_disputed[:, ::-1] & (reports == CLOSED)] = UNREPORTED
     analysis, positions = search.get_analysis(shared), np.zeros(region.branch_count, np.uint8)
     if analysis is None or not analysis.fit.is_converged or len(plausible) > 1 or not reports.all() or is_reversed:
-        analysis, positions = yield from _resolve_positions(search, assumptions, reports)
+        analysis, positions = yield from resolve_positions(search, assumptions, reports)
     positions[_find_overruled_branches(search, frozen, positions)] |= BOTH_CLOSED
     positions[_find_required_branches(search, shared, analysis) & (positions > 0)] |= BOTH_CLOSED
-    is_rejected &= ~find_unrefuted_readings(region, hypotheses.evidence, hypotheses.signatures.zeros, analysis)
+    if hypotheses.signatures.zeros.outage_gateways:
+        is_rejected &= ~find_unrefuted_readings(region, hypotheses.evidence, hypotheses.signatures.zeros, analysis)
     is_unexplained = _find_unexplained_buses(search, analysis)
     connections = yield from find_connection_doubts(search)
     if connections.is_misconnected.any():  # Parameters must not be fitted to what wrong connections would explain.
@@ -191,54 +189,50 @@ def conclude_search(
     # Protection after a mere step is kept until the next search, and needs no refresh.
     is_disturbed = is_near.any() or find_angle_conflicts(search).any()
     is_widened = protection_variances * is_disturbed + opening_variances > analysis.variances[: len(variances)]
-    is_affected[region.element_bus[is_widened.any(axis=1)]] = True
+    is_affected |= region.mark_buses(is_widened)
     if hypotheses.model_sigma:
         protection_variances[: region.bus_count, 0] += compute_angle_variances(search.scorer, variances)
 
-    def select(table: RecordArray, rows: Int64Array, own_rows: Int64Array, count: int) -> RecordArray:
-        selected = np.zeros((count, *table.shape[1:]), table.dtype)
-        selected[own_rows] = table[rows]
+    def select(table: RecordArray, rows: Int64Array) -> RecordArray:
+        selected = table.take(rows, axis=0) if len(table) else np.zeros((len(rows), *table.shape[1:]), table.dtype)
+        selected[rows < 0] = 0
         return selected
 
-    is_paired = source.ends < 2 * region.branch_count
     end_bus = layout.end_bus[: 2 * region.branch_count]
     position_ages_us = compute_position_ages_us(hypotheses.evidence.readings, region.bus_count, end_bus)
-    elements = source.elements, source.source_elements, len(own.readings)
-    branches = source.ends[is_paired] // 2, source.source_ends[is_paired], len(own.ends)
-    buses = source.buses, source.source_buses, len(own.shunts)
-    # The area of a tie's from end publishes the flow at its to end too.
-    published = (
-        np.concatenate([source.elements, 2 * region.bus_count + (source.ends[is_paired] ^ 1)]),
-        np.concatenate([source.source_elements, 2 * len(own.shunts) + (source.source_ends[is_paired] ^ 1)]),
-        len(own.readings),
+    elements, published, branches, buses = (
+        region.own_elements,
+        region.published_elements,
+        region.own_branches,
+        source.buses,
     )
     return Conclusion(
         explanation=search.best | {item for item in search.carried & suspected if item.kind in LASTING_KINDS} | hidden,
         needs_refresh=KNOWN_CHANGE in disturbances,
         shared=suspected,
-        added_variances=select(lasting, *elements),
-        obsolete_variances=select(obsolete, *elements),
-        is_rejected=select(is_rejected, *elements),
-        is_confirmed=select(transformations.is_confirmed, *elements),
-        parameter_variances=select(variances, *published),
-        protection_variances=select(protection_variances, *published),
-        positions=select(positions, *branches),
-        position_ages_us=select(position_ages_us, *branches),
-        is_bounded=select(is_bounded, *branches),
-        opening_variances=select(opening_variances, *published),
-        reports=select(hypotheses.branch_ends["report"], *branches),
-        corrections=select(corrections, *branches),
-        shunt_corrections=select(shunt_corrections, *buses),
-        is_tap_estimated=select(settings.is_tap_estimated, *branches),
-        is_shunt_estimated=select(settings.is_shunt_estimated, *buses),
-        has_missing_load=select(has_missing_load, *buses),
-        is_unexplained=select(is_unexplained, *buses),
+        added_variances=select(lasting, elements),
+        obsolete_variances=select(obsolete, elements),
+        is_rejected=select(is_rejected, elements),
+        is_confirmed=select(transformations.is_confirmed, elements),
+        parameter_variances=select(variances, published),
+        protection_variances=select(protection_variances, published),
+        positions=select(positions, branches),
+        position_ages_us=select(position_ages_us, branches),
+        is_bounded=select(is_bounded, branches),
+        opening_variances=select(opening_variances, published),
+        reports=select(hypotheses.branch_ends["report"], branches),
+        corrections=select(corrections, branches),
+        shunt_corrections=select(shunt_corrections, buses),
+        is_tap_estimated=select(settings.is_tap_estimated, branches),
+        is_shunt_estimated=select(settings.is_shunt_estimated, buses),
+        has_missing_load=select(has_missing_load, buses),
+        is_unexplained=select(is_unexplained, buses),
         distrusted_gateways=[item.subject for item in shared if item.kind in GATEWAY_KINDS - {Kind.WRONG_STATUSES}],
-        voltages=select(analysis.fit.point, *buses),
-        flows=select(analysis.fit.point[region.bus_count :], source.ends, source.source_ends, len(own.ends)),
+        voltages=select(analysis.fit.point, buses),
+        flows=select(analysis.fit.point[region.bus_count :], region.own_ends),
         findings=np.array(findings, FINDING_DTYPE),
         model_costs=score_model_levels(region, analysis),
-        affected_areas=frozenset(np.unique(region.bus_area[is_affected]).tolist()),
+        affected_areas=frozenset(region.bus_area[is_affected].tolist()),
     )
 
 
@@ -253,16 +247,14 @@ def _select_reports(
     ends = hypotheses.branch_ends
     is_crew_report = region.has_breaker & (ends["gateway"] < 0)
     is_unchanged = (ends["change_age_us"] > MAX_READING_AGE_US) & ~is_crew_report
-    reports[(reports == CLOSED) & ~ends["is_presumed_closed"] & is_unchanged.all(axis=1, keepdims=True)] = UNREPORTED
+    reports[(reports == CLOSED) & ~ends["is_presumed_closed"] & reduce_all(is_unchanged)[:, None]] = UNREPORTED
     reports[hypotheses.branch_ends["may_have_opened"] & (reports == CLOSED)] = UNREPORTED
     reports[hypotheses.signatures.zeros.may_be_cut] = UNREPORTED
     if any(item.kind == Kind.CHANGE for item in disturbances):
         # A false operation makes the readings that contradict it look obsolete.
         reports[hypotheses.changes.find_unconfirmed_operations() // 2] = UNREPORTED
     # A status is as obsolete as the readings that its gateway sent with it.
-    is_obsolete = np.zeros(region.bus_count, np.bool_)
-    is_changed = obsolete > parameters.SENSOR_COST * hypotheses.evidence.readings["variance"]
-    is_obsolete[region.element_bus[is_changed.any(axis=1)]] = True
+    is_obsolete = region.mark_buses(obsolete > parameters.SENSOR_COST * hypotheses.evidence.readings["variance"])
     is_obsolete_end = is_obsolete[layout.end_bus[: 2 * region.branch_count]].reshape(-1, 2)
     reports[hypotheses.branch_ends["is_late"] & is_obsolete_end] = UNREPORTED
     # Near a disturbance, a status that has not followed the far end's opening needs the flows' confirmation.
@@ -277,17 +269,21 @@ def _find_overruled_branches(search: Search, frozen: Explanation, positions: Byt
     They include those whose opening `alignment` has assumed: the readings that it has advanced cannot confirm that.
     """
     hypotheses, ends, region = search.hypotheses, search.hypotheses.branch_ends, search.scorer.region
+    if not positions.any():
+        return positions > 0
     is_advanced, stop = hypotheses.evidence.readings["shift_variance"][:, 0] > 0, 2 * region.branch_count
     is_read = (hypotheses.has_reading[:, 0] & ~is_advanced)[2 * region.bus_count :][:stop].reshape(-1, 2)
-    is_predicted = np.isin(region.layout.end_bus[:stop], region.element_bus[is_advanced]).reshape(-1, 2)
-    is_assumed = (ends["may_have_opened"] & is_predicted).any(axis=1) & ~is_read.any(axis=1)
+    is_predicted = region.mark_buses(is_advanced)[region.layout.end_bus[:stop]].reshape(-1, 2)
+    is_assumed = reduce_any(ends["may_have_opened"] & is_predicted) & ~reduce_any(is_read)
     gateways = [
         item.subject
         for item in search.best
         if item.kind == Kind.FAILED_GATEWAY and hypotheses.get_prior_cost(item) > parameters.LATE_GATEWAY_COST
     ]
     gateways += [item.subject for item in frozen]
-    is_blamed = (np.isin(ends["gateway"], gateways).any(axis=1) | is_assumed) & (ends["report"] == CLOSED).all(axis=1)
+    is_blamed = (reduce_any(match_values(ends["gateway"], gateways)) | is_assumed) & reduce_all(
+        ends["report"] == CLOSED
+    )
     return np.asarray(is_blamed & (positions > 0))
 
 
@@ -296,7 +292,7 @@ def _find_required_branches(search: Search, shared: Explanation, analysis: Analy
     scorer, region = search.scorer, search.scorer.region
     variances = scorer.variances + analysis.assumptions.added_variances
     reports = search.hypotheses.get_trusted_reports(shared)
-    flow_variances = analysis.variances[2 * region.bus_count :][: 2 * region.branch_count, 0].reshape(-1, 2).min(axis=1)
+    flow_variances = reduce_min(analysis.variances[2 * region.bus_count :][: 2 * region.branch_count, 0].reshape(-1, 2))
     limits = parameters.CONFIRMATION_SIGMAS * scorer.tolerances / parameters.EQUATION_TOLERANCE_RATIO
     return np.asarray(
         find_impossible_openings(region, scorer.evidence, reports, variances) & (flow_variances > limits**2)
@@ -320,7 +316,7 @@ def _find_hidden_faults(search: Search, shared: Explanation) -> Explanation:
     hop_counts = search.hypotheses.count_hops(
         item for item in shared if item.kind in (Kind.FAILED_GATEWAY, Kind.CHANGE)
     )
-    region, is_noisy = search.scorer.region, search.hypotheses.is_noisy.any(axis=1)
+    region, is_noisy = search.scorer.region, reduce_any(search.hypotheses.is_noisy)
     hop_counts = np.minimum(hop_counts, region.hop_counts[region.element_bus[is_noisy]].min(axis=0, initial=99))
     return frozenset(item for item in dropped if hop_counts[search.hypotheses.find_buses(item)].min() <= 1)
 
@@ -370,79 +366,10 @@ def _divide_variances(
     return lasting, obsolete, is_rejected
 
 
-def _resolve_positions(
-    search: Search, assumptions: Assumptions, reports: ByteArray
-) -> Steps[tuple[Analysis, ByteArray]]:
-    """Free every branch without trusted `reports`, and return the positions that its estimate does not refute.
-
-    A branch that must be closed regains its equations, which may decide others. One that the best explanation opens
-    never does: the estimate would be that of a rival alone.
-    """
-    scorer, models = search.scorer, assumptions.models
-    positions = np.zeros(len(models), np.uint8)
-    undecided = np.flatnonzero((reports == UNREPORTED).any(axis=1))
-    models[undecided], point = ANY_POSITION, search.get_fit(search.best).point
-    opened = [item.subject for item in search.best if item.kind == Kind.POSITION and item.level != CLOSED_BRANCH]
-    for remaining_count in range(MAX_RESOLUTION_COUNT, -1, -1):
-        analysis = scorer.analyze(assumptions, scorer.solve(assumptions, point))
-        yield
-        point, positions[undecided] = (
-            analysis.fit.point,
-            _test_positions(search, analysis, undecided, reports[undecided]),
-        )
-        positions[opened] = np.where(positions[opened] == BOTH_CLOSED, ALL_HYPOTHESES, positions[opened])
-        is_closed = positions[undecided] == BOTH_CLOSED
-        if not is_closed.any() or remaining_count == 0:
-            break
-        models[undecided[is_closed]], undecided = CLOSED_BRANCH, undecided[~is_closed]
-    return analysis, positions
-
-
-def _test_positions(search: Search, analysis: Analysis, branches: Int64Array, reports: ByteArray) -> ByteArray:
-    """Return the positions of `branches` that the estimate permits, and that agree with `reports` if any does."""
-    region, limit = search.scorer.region, parameters.REFUTATION_SIGMAS**2
-    layout, ends = region.layout, 2 * branches[:, None] + np.arange(2)
-    flows = -analysis.residuals[layout.zero_start + ends]
-    variances = analysis.variances[layout.zero_start + ends] + search.scorer.tolerances[branches, None, None] ** 2
-    records, voltages = search.hypotheses.branch_ends[branches, 0], analysis.fit.point[layout.end_bus[ends], 1]
-    shunts = np.conj(records["from_shunt"] + records["to_shunt"])
-    charging = np.column_stack([shunts.real, shunts.imag])[:, None, :] * voltages[:, :, None] ** 2
-    is_zero: BoolArray = np.asarray((flows**2 < limit * variances).all(axis=2))
-    charging_variances = variances + (parameters.POSITION_PARAMETER_SIGMA * 2 * charging) ** 2
-    is_charging: BoolArray = np.asarray(((flows - charging) ** 2 < limit * charging_variances).all(axis=2))
-    if (is_zero & ~is_charging).any():  # A line draws no charging from a bus that may be de-energized.
-        assumptions = analysis.assumptions
-        is_live = find_live_readings(
-            region, assumptions.measured, search.scorer.variances + assumptions.added_variances
-        )
-        is_idle = find_idle_buses(region, search.scorer.evidence, is_live, assumptions.models == CLOSED_BRANCH)
-        is_charging |= is_zero & is_idle[layout.end_bus[ends]]
-    links = layout.link_start + branches
-    link_variances = analysis.variances[links] + parameters.LOOP_SIGMA**2
-    link_variances += parameters.POSITION_PARAMETER_SIGMA**2 * analysis.sensitivities[links]
-    link_variances[:, 1] += parameters.TAP_SIGMA**2 * region.is_transformer[branches] / 4
-    # A larger variance stems from the priors of the voltages, which refute nothing.
-    is_checked = analysis.variances[links] < (parameters.VOLTAGE_PRIOR_SIGMA_PU / 3) ** 2
-    is_linked = ~((analysis.residuals[links] ** 2 > limit * link_variances) & is_checked).any(axis=1)
-    possible = is_zero.all(axis=1) + 2 * (is_charging[:, 0] & is_zero[:, 1]) + 4 * (is_charging[:, 1] & is_zero[:, 0])
-    # A line's charging is so small that any hidden fault nearby can fake it, so only its own readings prove it.
-    is_read = (analysis.weights[2 * region.bus_count + ends, 1] > 0) | is_zero
-    possible |= (possible > 0) & ~is_read.all(axis=1)
-    # Power that flows shows a closed branch, and a mismatch of its voltages then only a wrong parameter.
-    possible += BOTH_CLOSED * (is_linked | (possible == 0))
-    agreeing = possible.copy()
-    for side, closed_here in enumerate((FROM_CLOSED, TO_CLOSED)):
-        agreeing[reports[:, side] == CLOSED] &= closed_here
-        agreeing[reports[:, side] == OPEN] &= ALL_HYPOTHESES & ~closed_here
-    return np.asarray(np.where(agreeing > 0, agreeing, possible), np.uint8)
-
-
 def _find_unexplained_buses(search: Search, analysis: Analysis) -> BoolArray:
     """Return the buses at rows that still misfit, and around so many faults that another cause is more probable."""
     region = search.scorer.region
-    is_unexplained = np.zeros(region.bus_count, np.bool_)
-    gains = analysis.gains[: len(region.element_bus)].max(axis=1)
-    is_unexplained[region.element_bus[gains > parameters.UNEXPLAINED_SIGMAS**2]] = True
+    is_unexplained = region.mark_buses(analysis.gains[: len(region.element_bus)] > parameters.UNEXPLAINED_SIGMAS**2)
     for cluster in search.list_clusters(search.best):
         if sum(map(search.hypotheses.get_prior_cost, cluster)) > parameters.MAX_CLUSTER_COST:
             buses = np.concatenate([search.hypotheses.find_buses(item) for item in cluster])
@@ -514,11 +441,7 @@ def _measure_parameter_variances(
         variances.flat[row] = (
             scorer.variances.flat[row] if is_used else search.hypotheses.shunt_variances[hypothesis.subject]
         )
-    is_distorted = np.zeros(scorer.region.bus_count, np.bool_)
-    is_distorted[
-        scorer.region.element_bus[(exact_analysis.gains[: len(variances)] > parameters.SENSOR_COST).any(axis=1)]
-    ] = True
-    return variances, is_distorted
+    return variances, scorer.region.mark_buses(exact_analysis.gains[: len(variances)] > parameters.SENSOR_COST)
 
 
 def _list_findings(
@@ -530,12 +453,7 @@ def _list_findings(
 ) -> list[tuple[float, float, int, int, bool]]:
     """Return the area's parameters that a plausible explanation suspects, and every corrected tie of the area."""
     region, ends = search.scorer.region, search.hypotheses.branch_ends[:, 0]
-    source, link_start = region.own, region.layout.link_start
-    own_branches = {
-        end // 2: own // 2
-        for end, own in zip(source.ends.tolist(), source.source_ends.tolist(), strict=True)
-        if end % 2 == 0
-    }
+    source, link_start, own_ends = region.own, region.layout.link_start, region.own_ends.tolist()
     findings: list[tuple[float, float, int, int, bool]] = []
     for hypothesis in sorted(frozenset[Hypothesis]().union(*plausible)):
         kind, subject, _ = hypothesis
@@ -545,7 +463,7 @@ def _list_findings(
             variance = analysis.variances.flat[row] + search.scorer.variances.flat[row]
             value = -(search.scorer.evidence.shunts[subject] + shunt_corrections[subject]).imag
             findings.append((value, np.sqrt(variance), subject, SettingKind.SHUNT_MVAR, is_certain))
-        elif kind in (Kind.TAP, Kind.SHIFT, Kind.IMPEDANCE) and subject in own_branches:
+        elif kind in (Kind.TAP, Kind.SHIFT, Kind.IMPEDANCE) and 2 * subject in own_ends:
             tap, sigmas = (
                 ends["tap"][subject] * (1 + corrections["tap"][subject]),
                 np.sqrt(analysis.variances[link_start + subject]),
@@ -561,5 +479,5 @@ def _list_findings(
                     SettingKind.REACTANCE_PU,
                 ),
             }[kind]
-            findings.append((value, sigma, own_branches[subject], setting, is_certain))
+            findings.append((value, sigma, own_ends.index(2 * subject) // 2, setting, is_certain))
     return findings

@@ -17,6 +17,10 @@ from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.equations import ANY_POSITION
 from gridtwin.estimation.explanations.hypotheses import Explanation, Hypothesis, Kind
 from gridtwin.estimation.explanations.protection import measure_departures
+from gridtwin.estimation.explanations.reductions import (
+    match_values,
+    reduce_any,
+)
 from gridtwin.estimation.explanations.score import Analysis, Assumptions
 from gridtwin.estimation.explanations.search import Search, Steps
 
@@ -67,7 +71,7 @@ def find_connection_doubts(search: Search) -> Steps[ConnectionDoubts]:
         return doubts
     best = search.get_analysis(search.best) or analyze_explanation(search, search.best)
     costs = np.array([_get_symptom_cost(search, fault) for fault in faults])
-    distances = np.array([region.hop_counts[search.hypotheses.find_buses(fault)].min(axis=0) for fault in faults])
+    distances = np.array([search.hypotheses.get_hop_counts(fault) for fault in faults])
     imbalances = _find_imbalances(search, best)
     powers = _find_opposite_imbalances(search, best, imbalances)
     is_within_reach = region.hop_counts[imbalances.buses] <= parameters.CONNECTION_HOP_COUNT
@@ -122,9 +126,11 @@ def _cover_rival(search: Search, best: Analysis, rival: Analysis, power: float, 
 def free_connections(search: Search, assumptions: Assumptions, buses: Int64Array) -> None:
     """Remove the balances of `buses`, and the equations that make their branches join two voltages."""
     region = search.scorer.region
+    if len(buses) == 0:
+        return
     assumptions.added_variances[region.bus_count + buses] = np.inf
     assumptions.added_variances[_get_balance_elements(search)[buses]] = np.inf
-    is_incident = np.isin(region.layout.end_bus[: 2 * region.branch_count], buses)
+    is_incident = match_values(region.layout.end_bus[: 2 * region.branch_count], buses)
     assumptions.models[np.flatnonzero(is_incident) // 2] = ANY_POSITION
 
 
@@ -236,7 +242,7 @@ def _find_imbalances(search: Search, analysis: Analysis) -> _Imbalances:
     elements = _get_balance_elements(search)
     powers, variances = analysis.residuals[elements], analysis.variances[elements] + search.scorer.variances[elements]
     is_refuted = (analysis.weights[elements] == 0) & (powers**2 > parameters.SENSOR_COST * variances)
-    buses = np.flatnonzero(is_refuted.any(axis=1))
+    buses = np.flatnonzero(reduce_any(is_refuted))
     return _Imbalances(buses, powers[buses], variances[buses, 0])
 
 
@@ -300,6 +306,8 @@ def _find_opposite_imbalances(search: Search, analysis: Analysis, imbalances: _I
     """
     region, active, variances = search.scorer.region, imbalances.powers[:, 0], imbalances.variances
     powers, sizes = np.zeros(region.bus_count), np.hypot(*imbalances.powers.T)
+    if len(sizes) == 0:
+        return powers
     is_opposite = _are_opposite(active[:, None], variances[:, None], active, variances)
     np.fill_diagonal(is_opposite, False)
     departures, departure_variances = measure_departures(search, analysis)
@@ -311,6 +319,6 @@ def _find_opposite_imbalances(search: Search, analysis: Analysis, imbalances: _I
     is_scheduled = (
         np.abs(search.scorer.measured[injections, 0] - region.scheduled_powers[imbalances.buses]) < np.abs(active) / 4
     )
-    is_scheduled &= ~np.isin(imbalances.buses, region.layout.constrained_buses)
+    is_scheduled &= _get_balance_elements(search)[imbalances.buses] == injections
     powers[imbalances.buses] = sizes * (is_opposite.any(axis=1) | is_receiving.any(axis=1) | is_scheduled)
     return np.asarray(np.maximum(powers, (sizes[:, None] * is_receiving).max(axis=0, initial=0.0)))

@@ -15,6 +15,9 @@ import numpy as np
 from gridtwin.arrays import BoolArray, ByteArray, RecordArray
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.hypotheses import STATUS_KINDS, Explanation, Hypotheses, Hypothesis, Kind
+from gridtwin.estimation.explanations.reductions import (
+    match_values,
+)
 from gridtwin.estimation.explanations.score import Analysis
 from gridtwin.estimation.explanations.search import Search, Steps
 from gridtwin.estimation.measurements.readings import DEAD_VOLTAGE_PU, MIN_VOLTAGE_PU
@@ -94,10 +97,10 @@ class DisputeTracker:
         readings, failed_gateways = hypotheses.evidence.readings, hypotheses.signatures.failed_gateways
         is_later = (hypotheses.gateways == gateway) & hypotheses.has_reading & (gateway not in failed_gateways)
         hop_counts, onset_us = hypotheses.count_hops(faults), max(self._list_onsets(hypotheses, faults))
-        is_cause = hypotheses.has_reading & ~np.isin(hypotheses.gateways, [gateway, *failed_gateways])
+        is_cause = hypotheses.has_reading & ~match_values(hypotheses.gateways, [gateway, *failed_gateways])
         is_cause &= hop_counts[hypotheses.region.element_bus, None] <= parameters.HIDDEN_HOP_COUNT
         is_cause &= readings["step_age_us"] >= min(as_of_us - onset_us, NO_AGE_US) - parameters.EVENT_SPREAD_US
-        if len(causes := readings[is_cause & (readings["step_size"] > 0)]):
+        if len(causes := readings.take(np.flatnonzero(is_cause & (readings["step_size"] > 0)))):
             is_scanned = (causes["confirmed_age_us"] == causes["age_us"]) & (causes["age_us"] > 0)
             delays_us = np.where(is_scanned, MAX_CONFIRMATION_DELAY_US, parameters.MAX_PROMPT_AGE_US)
             event_us = as_of_us - int((causes["step_age_us"] + delays_us).min())
@@ -149,7 +152,8 @@ def _list_keys(hypotheses: Hypotheses, fault: Hypothesis) -> list[tuple[Kind, in
 def _get_change_age(hypotheses: Hypotheses, gateway: int) -> int:
     """Return the age of the gateway's latest operation, large step or second step. One small step may be noise."""
     readings, ends = hypotheses.evidence.readings, hypotheses.evidence.ends
-    steps = readings[(hypotheses.gateways == gateway) & hypotheses.has_reading & (readings["step_size"] > 0)]
+    rows = hypotheses.list_gateway_rows(gateway)
+    steps = readings.take(rows[readings.ravel()["step_size"][rows] > 0])
     is_large = steps["step_size"] ** 2 > parameters.MIN_LONE_STEP_SIGMAS**2 * steps["variance"]
     ages_us = [*np.sort(steps["step_age_us"])[1:2], *steps["step_age_us"][is_large]]
     return int(min([NO_AGE_US, *ages_us, *ends["change_age_us"][ends["gateway"] == gateway]]))
@@ -162,7 +166,11 @@ def _list_doubted_openings(search: Search) -> list[tuple[Hypothesis, int]]:
     """
     ends, suspected = search.hypotheses.branch_ends, frozenset[Hypothesis]().union(*search.list_plausible())
     is_doubted = ends["may_have_opened"] & (ends["report"] == UNREPORTED) & (ends["gateway"] >= 0)
-    is_doubted &= ~np.isin(ends["gateway"], [item.subject for item in suspected if item.kind in STATUS_KINDS])[:, ::-1]
+    if not is_doubted.any():
+        return []
+    is_doubted &= ~match_values(ends["gateway"], [item.subject for item in suspected if item.kind in STATUS_KINDS])[
+        :, ::-1
+    ]
     is_doubted[[item.subject for item in suspected if item.kind == Kind.POSITION]] = False
     return [
         (Hypothesis(Kind.POSITION, end // 2), gateway)
@@ -200,8 +208,8 @@ def _may_be_symptom(hypotheses: Hypotheses, hypothesis: Hypothesis) -> bool:
     """A frozen gateway causes neither another's signature of failure, nor a burst of noise, nor a new setting."""
     if hypothesis.kind in (Kind.SENSOR, Kind.METER):
         rows = hypotheses.get_effect(hypothesis)[0]
-        is_explained = (hypotheses.evidence.readings["is_transformed"] | hypotheses.is_noisy).flat[rows]
-        return not (is_explained.any() or np.isin(rows, hypotheses.swapped_rows).any())
+        is_explained = hypotheses.evidence.readings["is_transformed"].flat[rows] | hypotheses.is_noisy.flat[rows]
+        return not (is_explained.any() or match_values(hypotheses.swapped_rows, rows).any())
     if hypothesis.kind == Kind.FAILED_GATEWAY:
         is_marked = hypotheses.has_failure_signature(hypothesis.subject)
         is_transformed = hypotheses.evidence.readings["is_transformed"][hypotheses.gateways == hypothesis.subject]

@@ -1,11 +1,13 @@
 """Which parts of a region may be de-energized, from their readings and the positions of their branches."""
 
 import numpy as np
-from scipy.sparse import csr_array
-from scipy.sparse.csgraph import connected_components
 
-from gridtwin.arrays import BoolArray, ByteArray, FloatArray, Int64Array
+from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array
+from gridtwin.estimation.compilation import compile_allocating
 from gridtwin.estimation.explanations.evidence import Evidence
+from gridtwin.estimation.explanations.reductions import (
+    reduce_any,
+)
 from gridtwin.estimation.explanations.region import Region
 from gridtwin.estimation.measurements.readings import DEAD_VOLTAGE_PU, SIGNIFICANT_SIGMAS
 from gridtwin.estimation.network.layout import OPEN, UNREPORTED
@@ -21,10 +23,24 @@ def find_live_readings(region: Region, values: FloatArray, variances: FloatArray
     return np.asarray(is_live[:, 0] | is_live[:, 1])
 
 
+@compile_allocating
+def label_components(end_nodes: IndexArray, is_joined: BoolArray, node_count: int) -> Int64Array:
+    """Number the components by their lowest nodes. Edge k joins the nodes of the ends 2k and 2k + 1 if `is_joined`."""
+    parents, count = np.arange(node_count), 0
+    for edge in range(len(is_joined)):
+        first, second = np.int64(end_nodes[2 * edge]), np.int64(end_nodes[2 * edge + 1])
+        while is_joined[edge] and parents[first] != parents[second]:  # Rem's algorithm.
+            first, second = (first, second) if parents[first] > parents[second] else (second, first)
+            parent, parents[first] = parents[first], parents[second]
+            first = parent
+    for node in range(node_count):
+        is_root = parents[node] == node
+        parents[node], count = count if is_root else parents[parents[node]], count + is_root
+    return parents
+
+
 def label_parts(region: Region, is_joined: BoolArray) -> Int64Array:
-    pairs = region.layout.end_bus[: 2 * region.branch_count].reshape(-1, 2)[is_joined]
-    graph = csr_array((np.ones(len(pairs)), pairs.T), shape=(region.bus_count, region.bus_count))
-    return np.asarray(connected_components(graph, directed=False)[1], np.int64)
+    return label_components(region.layout.end_bus, is_joined, region.bus_count)
 
 
 def find_idle_buses(region: Region, evidence: Evidence, is_live: BoolArray, is_joined: BoolArray) -> BoolArray:
@@ -34,11 +50,11 @@ def find_idle_buses(region: Region, evidence: Evidence, is_live: BoolArray, is_j
     """
     paired_count = 2 * region.branch_count
     is_idle = np.ones(region.bus_count, np.bool_)
-    is_idle[region.element_bus[is_live]] = False
+    is_idle[region.element_bus.compress(is_live)] = False
     is_idle[region.layout.end_bus[paired_count:][evidence.ends["report"][paired_count:] != OPEN]] = False
     if is_joined.all() and not is_idle.all():
         return np.zeros(region.bus_count, np.bool_)
-    parts = label_parts(region, is_joined) if is_idle.any() else np.arange(region.bus_count)
+    parts = label_parts(region, is_joined)
     return np.asarray(np.bincount(parts, ~is_idle)[parts] == 0)
 
 
@@ -49,8 +65,8 @@ def find_impossible_openings(
 
     `reports` are the trusted ones, by branch and side. `variances` are infinite for the discarded readings.
     """
-    paired_count, readings, is_open = 2 * region.branch_count, evidence.readings, (reports == OPEN).any(axis=1)
-    is_impossible: BoolArray = np.asarray(is_open & (reports == UNREPORTED).any(axis=1))
+    paired_count, readings, is_open = 2 * region.branch_count, evidence.readings, reduce_any(reports == OPEN)
+    is_impossible: BoolArray = np.asarray(is_open & reduce_any(reports == UNREPORTED))
     if not is_impossible.any():
         return is_impossible
     has_supply, parts = region.is_source.copy(), label_parts(region, ~is_open)

@@ -19,6 +19,9 @@ from gridtwin.estimation.explanations.evidence import Evidence, create_evidence
 from gridtwin.estimation.explanations.hidden_openings import HiddenOpeningDetector
 from gridtwin.estimation.explanations.hypotheses import STATUS_KINDS, Explanation, Hypothesis, Kind
 from gridtwin.estimation.explanations.model_errors import LEVEL_COUNT, merge_model_costs
+from gridtwin.estimation.explanations.reductions import (
+    match_values,
+)
 from gridtwin.estimation.explanations.region import Region, RegionBuilder
 from gridtwin.estimation.explanations.score import Scorer
 from gridtwin.estimation.explanations.search import EMPTY, Search, Steps
@@ -403,7 +406,7 @@ class Explainer:
         frozen = frozenset(Hypothesis(Kind.FAILED_GATEWAY, item) for item in [*disputed, *self._disputes.disputes])
         find_openings = partial(self.hidden_openings.find_openings, search, as_of_us)
         was_rejected = self.conclusion.is_rejected if self.conclusion else np.zeros(own.readings.shape, np.bool_)
-        return (yield from conclude_search(search, own, frozen, find_openings, was_rejected))
+        return (yield from conclude_search(search, frozen, find_openings, was_rejected))
 
     def advance_search(self, budget: Budget) -> bool:
         """Continue the search while the budget lasts. Return whether it has put a new conclusion into the tables."""
@@ -485,7 +488,7 @@ class Explainer:
         self._adopt_settings(conclusion)
         gateways = [item.subject - self._first_gateway for item in conclusion.shared if item.kind in STATUS_KINDS]
         self.distrusted_status_gateways = gateways
-        ends["is_distrusted"] = np.isin(ends["gateway"], gateways) if gateways else False
+        ends["is_distrusted"] = match_values(ends["gateway"], gateways)
         ends["assumed_report"].reshape(-1, 2)[own_ends // 2] = conclusion.reports[own_ends]
         buses["has_missing_load"] = conclusion.has_missing_load
         self._write_conclusion_ages()
@@ -565,9 +568,9 @@ class Explainer:
             self._write_column(name, values)
         flows = doubts["parameter_variance"][tables.flow_start : tables.current_start]
         currents = doubts[tables.current_start : tables.link_start, 0]
-        currents["added_variance"] += flows[current_ends].sum(axis=1)
+        currents["added_variance"] += flows[current_ends, 0] + flows[current_ends, 1]
         # The search has no rows for angle readings. They share the doubts about their surroundings.
         angles, gateways = doubts[:own_count, 0], tables.history["gateway"][: 2 * own_count : 2] + self._first_gateway
-        is_distrusted = np.isin(gateways, conclusion.distrusted_gateways)
+        is_distrusted = match_values(gateways, conclusion.distrusted_gateways)
         angles["added_variance"] = np.where(is_distrusted, np.inf, 4 * angles["parameter_variance"])
         angles["obsolete_variance"] = has_change * CHANGED_ANGLE_SIGMA_RAD**2

@@ -11,6 +11,11 @@ from gridtwin.arrays import BoolArray, FloatArray, Int64Array, RecordArray
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.equations import OPEN_BRANCH
 from gridtwin.estimation.explanations.protection import bound_errors, find_near_branches, measure_departures
+from gridtwin.estimation.explanations.reductions import (
+    match_values,
+    reduce_all,
+    reduce_any,
+)
 from gridtwin.estimation.explanations.region import Region
 from gridtwin.estimation.explanations.score import Analysis
 from gridtwin.estimation.explanations.search import Search
@@ -77,7 +82,7 @@ class HiddenOpeningDetector:
         """
         region, analysis = search.scorer.region, search.get_analysis(search.best)
         branches = region.ends[: 2 * region.branch_count : 2] // 2
-        is_doubted, is_suspected = np.isin(branches, self._doubted_branches), self._find_suspects(region, as_of_us)
+        is_doubted, is_suspected = match_values(branches, self._doubted_branches), self._find_suspects(region, as_of_us)
         if analysis is None:
             is_doubted |= is_suspected
         elif search.scorer.evidence.readings["step_size"].any() or (is_doubted | is_suspected).any():
@@ -94,8 +99,8 @@ class HiddenOpeningDetector:
     def _find_suspects(self, region: Region, as_of_us: int) -> BoolArray:
         """Return the branches whose buses in the area are all suspected."""
         buses = region.layout.end_bus[: 2 * region.branch_count].reshape(-1, 2)
-        is_suspected = np.isin(buses, self.list_suspected_buses(as_of_us))
-        return np.asarray(is_suspected.any(axis=1) & (is_suspected | (buses >= len(self._samples))).all(axis=1))
+        is_suspected = match_values(buses, self.list_suspected_buses(as_of_us))
+        return np.asarray(reduce_any(is_suspected) & reduce_all(is_suspected | (buses >= len(self._samples))))
 
     def _test_branches(
         self,
@@ -111,27 +116,27 @@ class HiddenOpeningDetector:
         links, count = slice(region.layout.link_start, region.layout.balance_start), region.branch_count
         weights, flows = analysis.weights[links], analysis.fit.point[region.bus_count :][: 2 * count : 2, 0]
         bounds = bound_errors(weights, weights * analysis.residuals[links], analysis.variances[links])
-        is_read = analysis.weights[2 * region.bus_count :][: 2 * count, 0].reshape(-1, 2).any(axis=1)
-        is_unchecked = (bounds**2 > analysis.sensitivities[links]).all(axis=1) & weights.all(axis=1) & ~is_read
-        is_doubted, is_suspected = np.zeros(count, np.bool_), was_suspected & ~weights.all(axis=1)
+        is_read = reduce_any(analysis.weights[2 * region.bus_count :][: 2 * count, 0].reshape(-1, 2) > 0)
+        is_unchecked = reduce_all((bounds**2 > analysis.sensitivities[links]) & (weights > 0)) & ~is_read
+        is_doubted, is_suspected = np.zeros(count, np.bool_), was_suspected & ~reduce_all(weights > 0)
         if len(branches := np.flatnonzero(is_unchecked)) == 0:
             return is_doubted, is_suspected
 
         hop_counts = region.hop_counts[region.layout.end_bus[2 * branches[:, None] + np.arange(2)]]
-        elements, parts = np.nonzero(readings["step_size"])
-        step_hop_counts = hop_counts[:, :, region.element_bus[elements]].min(axis=1)
+        elements, parts = np.divmod(np.flatnonzero(readings["step_size"] > 0), 2)
+        step_hop_counts = np.minimum(hop_counts[:, 0], hop_counts[:, 1])[:, region.element_bus[elements]]
         step_ages_us = np.where(
             step_hop_counts <= parameters.HIDDEN_HOP_COUNT, readings["step_age_us"][elements, parts], -1
         ).max(axis=1, initial=-1)
         departures, variances = measure_departures(search, analysis)
-        limits = parameters.RIVAL_SIGMAS * np.sqrt(variances)
+        buses = np.flatnonzero(departures)
+        departures, limits = departures[buses], parameters.RIVAL_SIGMAS * np.sqrt(variances[buses])
         excess = flows[branches, None, None] * np.array([[-1], [1]])
-        is_matching = np.abs(departures - excess) < np.abs(excess) / 2 + limits
-        is_matching &= (hop_counts <= 1) & (departures != 0)
-        is_new = self._find_changed_injections(region, analysis, excess, np.int64(as_of_us) - step_ages_us)
+        is_matching = (np.abs(departures - excess) < np.abs(excess) / 2 + limits) & (hop_counts[:, :, buses] <= 1)
+        is_new = self._find_changed_injections(region, analysis, buses, excess, np.int64(as_of_us) - step_ages_us)
         is_matching &= is_new | was_suspected[branches, None, None]
         is_evident = is_matching & (departures * np.sign(excess) > np.maximum(limits, np.abs(excess) / 2))
-        is_possible = is_matching.any(axis=2).all(axis=1)
+        is_possible = reduce_all(is_matching.any(axis=2))
         is_invented = is_possible & is_evident.any(axis=(1, 2))
         is_invented &= (step_ages_us >= 0) | (was_doubted | was_suspected)[branches]
         is_invented[is_invented] = [_is_departure_explained(search, analysis, item) for item in branches[is_invented]]
@@ -142,7 +147,7 @@ class HiddenOpeningDetector:
         is_unconfirmed &= flow_variances > parameters.SENSOR_COST * noise_variances
         # So uncertain a flow refutes no opening that the injections have shown.
         system_branches = region.ends[2 * branches] // 2
-        was_invented = was_doubted[branches] & np.isin(system_branches, self._invented_flow_branches)
+        was_invented = was_doubted[branches] & match_values(system_branches, self._invented_flow_branches)
         is_invented |= is_unconfirmed & is_possible & was_invented
         self._invented_flow_branches = system_branches[is_invented]
         is_unconfirmed &= find_near_branches(search, is_near)[branches]
@@ -152,15 +157,14 @@ class HiddenOpeningDetector:
         return is_doubted, is_suspected
 
     def _find_changed_injections(
-        self, region: Region, analysis: Analysis, excess: FloatArray, step_times_us: Int64Array
+        self, region: Region, analysis: Analysis, buses: Int64Array, excess: FloatArray, step_times_us: Int64Array
     ) -> BoolArray:
-        """Return, by branch, side and bus, whether the injection may have lost `excess` with the branch's steps.
+        """Return, by branch, side and each of `buses`, whether the injection may have lost `excess` with the steps.
 
         Only a baseline from before `step_times_us` can refute that, and other areas' buses have none.
         """
-        baselines = np.zeros(region.bus_count, SAMPLE_DTYPE)
-        baselines[: len(self._samples)] = self._samples[:, BASELINE]
-        injections = slice(region.bus_count, 2 * region.bus_count)
+        baselines, injections = self._samples[:, BASELINE].take(buses, mode="clip"), region.bus_count + buses
+        baselines["time_us"][buses >= len(self._samples)] = 0
         powers = analysis.assumptions.measured[injections, 0] - analysis.residuals[injections, 0]
         limits = parameters.RIVAL_SIGMAS * np.sqrt(baselines["variance"] + analysis.variances[injections, 0])
         is_constant = (baselines["power"] - powers) * np.sign(excess) + limits < np.abs(excess) / 2

@@ -10,10 +10,15 @@ from typing import NamedTuple, TypeAlias
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, ByteArray, FloatArray, Int64Array
+from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.changes import Changes
 from gridtwin.estimation.explanations.equations import ANY_END_OPEN, ANY_POSITION, CLOSED_BRANCH
+from gridtwin.estimation.explanations.reductions import (
+    compute_median,
+    reduce_any,
+)
+from gridtwin.estimation.explanations.region import MAX_HOP_COUNT
 from gridtwin.estimation.explanations.score import Assumptions, Scorer
 from gridtwin.estimation.explanations.zeros import Zeros, classify_zeros
 from gridtwin.estimation.measurements.readings import MAX_READING_PU
@@ -102,17 +107,23 @@ class Hypotheses:
         self.changes = self.get_changes(frozenset())
         self._change_effects: dict[tuple[int, Changes], tuple[Int64Array, FloatArray]] = {}
         self._effects: dict[Hypothesis, tuple[Int64Array, FloatArray | float]] = {}
+        self._buses: dict[Hypothesis, Int64Array] = {}
+        self._hop_counts: dict[Hypothesis, ByteArray] = {}
+        self._missed_steps: dict[int, Int64Array] = {}
+        self._gateway_rows: dict[int, Int64Array] = {}
         self._costs: dict[Hypothesis, float] = {}
         self._reported_models: dict[Explanation, tuple[ByteArray, Int64Array, Int64Array, FloatArray]] = {}
 
+    def has_step(self, hypothesis: Hypothesis) -> bool:
+        """Return whether `hypothesis` blames a sensor or a meter that has stepped."""
+        kind, subject, _ = hypothesis
+        if kind == Kind.METER:
+            return bool(self._has_stepped[2 * subject] or self._has_stepped[2 * subject + 1])
+        return kind == Kind.SENSOR and bool(self._has_stepped[subject])
+
     def get_changes(self, explanation: Explanation) -> Changes:
         """Return the changes that the steps show, without those of the sensors that `explanation` blames."""
-        faults = frozenset(
-            item
-            for item in explanation
-            if item.kind in GATEWAY_KINDS
-            or (item.kind in (Kind.SENSOR, Kind.METER) and self._has_stepped[self.get_effect(item)[0]].any())
-        )
+        faults = frozenset(item for item in explanation if item.kind in GATEWAY_KINDS or self.has_step(item))
         if faults not in self._changes:
             is_trusted, is_end_trusted = self.has_reading.copy(), np.ones(len(self.evidence.ends), np.bool_)
             for fault in faults:
@@ -163,7 +174,7 @@ class Hypotheses:
 
     def complete(self, explanation: Explanation) -> Explanation:
         """Return `explanation` with what every explanation contains."""
-        if self.changes.get_variances(0).any() and all(item.kind != Kind.CHANGE for item in explanation):
+        if len(self.get_effect(KNOWN_CHANGE)[0]) and all(item.kind != Kind.CHANGE for item in explanation):
             explanation |= {KNOWN_CHANGE}
         return explanation | self.evident_failures
 
@@ -196,17 +207,18 @@ class Hypotheses:
         """The readings of one gateway that have each stepped to the other's previous value."""
         readings = self.evidence.readings.ravel()
         is_large = readings["step_size"] ** 2 > parameters.MIN_SWAP_SIGMAS**2 * readings["variance"]
-        rows = np.flatnonzero(is_large)
+        if len(rows := np.flatnonzero(is_large)) < 2:
+            return rows[:0]
         values, sizes, variances, gateways = (
             readings[name][rows] for name in ("value", "step_size", "variance", "gateway")
         )
-        differences, limits = (
-            np.abs(values[:, None] - values),
-            parameters.RIVAL_SIGMAS**2 * (variances[:, None] + variances),
-        )
-        is_match = ((differences - sizes) ** 2 < limits) & (gateways[:, None] == gateways)
-        is_match &= (rows[:, None] % 2 == rows % 2) & (differences > sizes / 2)
-        return np.asarray(rows[(is_match & is_match.T).any(axis=1)])
+        keys = 2 * gateways + rows % 2
+        first, second = (keys[:, None] == keys).nonzero()
+        differences, limits = np.abs(values[first] - values[second]), variances[first] + variances[second]
+        is_match = differences > np.maximum(sizes[first], sizes[second]) / 2
+        for side in (first, second):
+            is_match &= (differences - sizes[side]) ** 2 < parameters.RIVAL_SIGMAS**2 * limits
+        return np.asarray(rows[first[is_match]])
 
     @cached_property
     def shunt_costs(self) -> FloatArray:
@@ -230,20 +242,25 @@ class Hypotheses:
 
     @cached_property
     def load_costs(self) -> FloatArray:
-        is_metered = self.has_reading[self.region.bus_count + self.region.layout.constrained_buses].any(axis=1)
+        is_metered = reduce_any(self.has_reading[self.region.bus_count + self.region.layout.constrained_buses])
         return np.where(is_metered, parameters.METERED_LOAD_COST, parameters.LOAD_COST)
+
+    def list_gateway_rows(self, gateway: int) -> Int64Array:
+        """Return the rows in which `gateway` has readings."""
+        if gateway not in self._gateway_rows:
+            self._gateway_rows[gateway] = ((self.gateways == gateway) & self.has_reading).ravel().nonzero()[0]
+        return self._gateway_rows[gateway]
 
     def is_gateway_excused(self, gateway: int) -> bool:
         """Return whether the gateway is late, so that wrong readings would be old ones and no fault of its sensors."""
-        readings = self.evidence.readings
-        is_own = (self.gateways == gateway) & self.has_reading
-        if not is_own.any() or readings["is_late"][is_own].any():
+        readings, rows = self.evidence.readings.ravel(), self.list_gateway_rows(gateway)
+        if len(rows) == 0 or readings["is_late"][rows].any():
             return True
-        return bool(readings["age_us"][is_own].min() > self._typical_age_us + 2 * parameters.LATE_GATEWAY_AGE_US)
+        return bool(readings["age_us"][rows].min() > self._typical_age_us + 2 * parameters.LATE_GATEWAY_AGE_US)
 
     @cached_property
     def _typical_age_us(self) -> float:
-        return float(np.median(self.evidence.readings["age_us"][self.has_reading]))
+        return compute_median(self.evidence.readings["age_us"][self.has_reading])
 
     def has_missed_change(self, gateway: int) -> bool:
         """Return whether several readings near the gateway have stepped since its last change."""
@@ -255,23 +272,28 @@ class Hypotheses:
         if len(rows) == 0:
             return False
         step = readings[rows[(readings["step_size"][rows] / readings["sensor_sigma"][rows]).argmax()]]
-        newest_age_us = readings["age_us"][((self.gateways == gateway) & self.has_reading).ravel()].min()
+        newest_age_us = readings["age_us"][self.list_gateway_rows(gateway)].min()
         return bool(newest_age_us + parameters.EVENT_SPREAD_US < step["step_age_us"])
 
-    def _list_missed_steps(self, gateway: int) -> Int64Array:
-        readings, buses = self.evidence.readings, self.region.element_bus
-        is_own, has_stepped = (self.gateways == gateway) & self.has_reading, readings["step_size"] > 0
-        if not is_own.any():
-            return np.zeros(0, np.int64)
-        own_age_us = readings["step_age_us"][is_own & has_stepped].min(initial=NO_AGE_US)
-        ends = self.evidence.ends
-        own_age_us = ends["change_age_us"][ends["gateway"] == gateway].min(initial=own_age_us)
+    @cached_property
+    def _step_causes(self) -> tuple[Int64Array, IndexArray]:
+        """The rows with a step, and the greatest age of the cause of each."""
+        rows = np.flatnonzero(self._has_stepped & self.has_reading.ravel())
+        steps = self.evidence.readings.take(rows)
         # The cause of a scanned reading's step may be as old as the scan before it.
-        is_scanned = (readings["confirmed_age_us"] == readings["age_us"]) & (readings["age_us"] > 0)
-        cause_ages_us = np.where(is_scanned, readings["step_window_us"], readings["step_age_us"])
-        is_later = (cause_ages_us < own_age_us - parameters.EVENT_SPREAD_US) | (own_age_us == NO_AGE_US)
-        is_near = self.region.hop_counts[buses[is_own.any(axis=1)]].min(axis=0)[buses] <= parameters.CLUSTER_HOP_COUNT
-        return np.flatnonzero(has_stepped & self.has_reading & is_later & is_near[:, None])
+        is_scanned = (steps["confirmed_age_us"] == steps["age_us"]) & (steps["age_us"] > 0)
+        return rows, np.where(is_scanned, steps["step_window_us"], steps["step_age_us"])
+
+    def _list_missed_steps(self, gateway: int) -> Int64Array:
+        if gateway not in self._missed_steps:
+            own, (rows, cause_ages_us) = self.list_gateway_rows(gateway), self._step_causes
+            ends, buses = self.evidence.ends, self.region.element_bus
+            age_us = self.evidence.readings.ravel()["step_age_us"][own[self._has_stepped[own]]].min(initial=NO_AGE_US)
+            age_us = ends["change_age_us"][ends["gateway"] == gateway].min(initial=age_us)
+            is_later = (cause_ages_us < age_us - parameters.EVENT_SPREAD_US) | (age_us == NO_AGE_US)
+            hop_counts = self.region.hop_counts[buses[own // 2]].min(axis=0, initial=MAX_HOP_COUNT)[buses[rows // 2]]
+            self._missed_steps[gateway] = rows[is_later & (hop_counts <= parameters.CLUSTER_HOP_COUNT)]
+        return self._missed_steps[gateway]
 
     def has_failure_signature(self, gateway: int) -> bool:
         """Return whether the gateway's own readings discredit it, or it was silent through a change."""
@@ -289,7 +311,7 @@ class Hypotheses:
             case Kind.SENSOR:
                 return float(self.sensor_costs.flat[subject])
             case Kind.METER:
-                return float(self.sensor_costs[subject].max()) + parameters.SECOND_READING_COST
+                return float(max(self.sensor_costs[subject].tolist())) + parameters.SECOND_READING_COST
             case Kind.SHUNT:
                 return float(self.shunt_costs[subject])
             case Kind.LOAD:
@@ -364,29 +386,43 @@ class Hypotheses:
             case Kind.FAILED_GATEWAY:
                 return np.flatnonzero(self.gateways == subject), np.inf
             case Kind.NOISY_GATEWAY:
-                rows = np.flatnonzero((self.gateways == subject) & self.has_reading)
+                rows = self.list_gateway_rows(subject)
                 return rows, (parameters.NOISE_FACTORS[level] ** 2 - 1) * self._scorer.variances.flat[rows]
         return [], 0.0
 
     def find_buses(self, hypothesis: Hypothesis) -> Int64Array:
         """Return the buses at which `hypothesis` applies."""
+        if hypothesis not in self._buses:
+            self._buses[hypothesis] = self._compute_buses(hypothesis)
+        return self._buses[hypothesis]
+
+    def _compute_buses(self, hypothesis: Hypothesis) -> Int64Array:
         kind, subject, _ = hypothesis
         layout = self.region.layout
         if kind in BRANCH_KINDS:
             return layout.end_bus[2 * subject : 2 * subject + 2].astype(np.int64)
         if kind in GATEWAY_KINDS:
-            buses = self.region.element_bus[(self.gateways == subject).any(axis=1)]
-            return np.union1d(buses, layout.end_bus[self.evidence.ends["gateway"] == subject])
+            is_marked = self.region.mark_buses(self.gateways == subject)
+            is_marked[layout.end_bus[self.evidence.ends["gateway"] == subject]] = True
+            return is_marked.nonzero()[0]
         if kind in (Kind.SHUNT, Kind.LOAD):
             return np.array([subject if kind == Kind.SHUNT else layout.constrained_buses[subject]], np.int64)
         if kind == Kind.MODEL:
             return np.arange(self.region.bus_count)
-        return np.unique(self.region.element_bus[self.get_effect(hypothesis)[0] // 2])
+        return np.bincount(self.region.element_bus[self.get_effect(hypothesis)[0] // 2]).nonzero()[0]
 
     def count_hops(self, hypotheses: Iterable[Hypothesis]) -> ByteArray:
         """Return each bus's distance from the nearest of `hypotheses`."""
-        buses = np.concatenate([np.zeros(0, np.int64), *map(self.find_buses, hypotheses)])
-        return np.asarray(self.region.hop_counts[np.unique(buses)].min(axis=0, initial=99))
+        hop_counts = np.full(self.region.bus_count, MAX_HOP_COUNT, np.uint8)
+        for hypothesis in hypotheses:
+            np.minimum(hop_counts, self.get_hop_counts(hypothesis), out=hop_counts)
+        return hop_counts
+
+    def get_hop_counts(self, hypothesis: Hypothesis) -> ByteArray:
+        if hypothesis not in self._hop_counts:
+            hop_counts = self.region.hop_counts[self.find_buses(hypothesis)]
+            self._hop_counts[hypothesis] = hop_counts.min(axis=0, initial=MAX_HOP_COUNT)
+        return self._hop_counts[hypothesis]
 
     def get_trusted_reports(self, explanation: Explanation) -> ByteArray:
         """Return the report of each branch's two ends, without those of the gateways that `explanation` distrusts."""
@@ -403,7 +439,8 @@ class Hypotheses:
         for hypothesis in explanation:
             kind, subject, level = hypothesis
             rows, variances = self.get_effect(hypothesis, explanation)
-            added[rows] = np.maximum(added[rows], variances)
+            if len(rows):
+                added[rows] = np.maximum(added[rows], variances) if kind > Kind.METER else np.inf
             if kind == Kind.IMPEDANCE:
                 impedance_sigmas[subject] = max(impedance_sigmas[subject], IMPEDANCE_SIGMAS[level])
             elif kind == Kind.MODEL:

@@ -5,13 +5,18 @@ vary from search to search. So each conclusion only scores every level on the ar
 least sum over all areas is part of the measurement model of every search.
 """
 
+import math
 from dataclasses import replace
 
 import numpy as np
 
-from gridtwin.arrays import FloatArray
+from gridtwin.arrays import FloatArray, Int64Array
 from gridtwin.estimation import parameters
-from gridtwin.estimation.explanations.region import Region
+from gridtwin.estimation.compilation import compile_entry
+from gridtwin.estimation.explanations.reductions import (
+    compute_median,
+)
+from gridtwin.estimation.explanations.region import Region, RegionLayout
 from gridtwin.estimation.explanations.score import Analysis, Scorer
 
 LEVEL_COUNT = len(parameters.GRID_MODEL_SIGMAS)
@@ -22,28 +27,45 @@ _MEDIAN_SQUARE = 0.455
 
 def score_model_levels(region: Region, analysis: Analysis) -> FloatArray:
     """Return the cost of each of GRID_MODEL_SIGMAS above the first, from the residuals of the area's own branches."""
-    layout, assumptions, ends = region.layout, analysis.assumptions, region.own.ends
-    branches = ends[(ends % 2 == 0) & (ends < 2 * region.branch_count)] // 2
-    branches = branches[assumptions.impedance_sigmas[branches] < parameters.IMPEDANCE_SIGMA]
-    elements = np.concatenate([layout.link_start + branches, layout.balance_start + branches])
-    is_used = (analysis.redundancies[elements] > 0) & (assumptions.added_variances[elements] == 0)
-    sigmas = np.tile(assumptions.impedance_sigmas[branches], 2).repeat(2)[is_used.ravel()]
-    information = (analysis.weights[elements] * analysis.redundancies[elements])[is_used]
-    # A row's normalized residual is that of its loop, whose variance grows with the errors of all its branches.
-    slopes = parameters.LOOP_BRANCH_COUNT * analysis.sensitivities[elements][is_used] * information
-    slopes /= 1 + (1 - 1 / parameters.LOOP_BRANCH_COUNT) * slopes * sigmas**2
+    stop, assumptions = region.layout.constraint_start, analysis.assumptions
     # Readings of different ages misfit too, but also where no parameter matters.
-    readings = analysis.gains[: layout.constraint_start][analysis.redundancies[: layout.constraint_start] > 0]
-    noise = max(np.median(readings) / _MEDIAN_SQUARE, 1.0) if len(readings) else 1.0
-    variances = noise * np.maximum(1 - slopes * sigmas**2, 0.01) + slopes * _SIGMAS[:, None] ** 2
-    costs = analysis.gains[elements][is_used] / variances + np.log(variances)
-    costs = np.minimum(costs, parameters.MARGIN).sum(axis=1) / parameters.LOOP_BRANCH_COUNT
-    return np.asarray(costs - costs[0])
+    readings = analysis.gains[:stop][analysis.redundancies[:stop] > 0]
+    noise = max(compute_median(readings) / _MEDIAN_SQUARE, 1.0) if len(readings) else 1.0
+    costs, added = np.zeros(LEVEL_COUNT), assumptions.added_variances
+    columns = analysis.weights, analysis.redundancies, analysis.gains, analysis.sensitivities, added
+    add_level_costs(region.layout, region.own.ends, columns, assumptions.impedance_sigmas, noise, costs)
+    return np.asarray((costs - costs[0]) / parameters.LOOP_BRANCH_COUNT)
+
+
+@compile_entry
+def add_level_costs(
+    layout: RegionLayout,
+    ends: Int64Array,
+    columns: tuple[FloatArray, ...],
+    impedance_sigmas: FloatArray,
+    noise: float,
+    costs: FloatArray,
+) -> None:
+    weights, redundancies, gains, sensitivities, added_variances = columns
+    for end in ends:
+        if end % 2 or end >= 2 * len(impedance_sigmas) or impedance_sigmas[end // 2] >= parameters.IMPEDANCE_SIGMA:
+            continue
+        variance = impedance_sigmas[end // 2] ** 2
+        for element in (layout.link_start + end // 2, layout.balance_start + end // 2):
+            for part in range(2):
+                if redundancies[element, part] > 0 and added_variances[element, part] == 0:
+                    # The normalized residual is that of a loop, whose variance grows with the errors of all branches.
+                    information = weights[element, part] * redundancies[element, part]
+                    slope = parameters.LOOP_BRANCH_COUNT * sensitivities[element, part] * information
+                    slope /= 1 + (1 - 1 / parameters.LOOP_BRANCH_COUNT) * slope * variance
+                    for level in range(LEVEL_COUNT):
+                        total = noise * max(1 - slope * variance, 0.01) + slope * _SIGMAS[level] ** 2
+                        costs[level] += min(gains[element, part] / total + math.log(total), parameters.MARGIN)
 
 
 def merge_model_costs(previous: FloatArray, latest: FloatArray) -> FloatArray:
     """Return the mean of an area's scores. One from a time at which few readings counted has little weight."""
-    previous_range, latest_range = np.ptp(previous), np.ptp(latest)
+    previous_range, latest_range = previous.max() - previous.min(), latest.max() - latest.min()
     return np.asarray(previous + (latest - previous) * latest_range**2 / max(previous_range**2 + latest_range**2, 1e-9))
 
 
@@ -75,7 +97,7 @@ def close_outer_loops(scorer: Scorer, analysis: Analysis) -> Analysis:
     if len(edge) < 2:
         return analysis
     offsets = scorer.evidence.readings["estimate"][edge] - point[edge]
-    offsets[:, 0] = np.angle(np.exp(1j * (offsets[:, 0] - np.median(offsets[:, 0]))))
+    offsets[:, 0] = np.angle(np.exp(1j * (offsets[:, 0] - compute_median(offsets[:, 0]))))
     is_held = np.abs(offsets) < parameters.MAX_EDGE_OFFSET_PU
     rows = (2 * edge[:, None] + np.arange(2))[is_held]
     measured, added = analysis.assumptions.measured.copy(), analysis.assumptions.added_variances.copy()

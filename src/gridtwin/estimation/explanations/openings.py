@@ -14,6 +14,11 @@ from gridtwin.arrays import BoolArray, ByteArray, FloatArray, Int64Array
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.equations import CLOSED_BRANCH
 from gridtwin.estimation.explanations.hypotheses import Explanation, Kind
+from gridtwin.estimation.explanations.reductions import (
+    compute_median,
+    reduce_all,
+    reduce_any,
+)
 from gridtwin.estimation.explanations.score import Analysis
 from gridtwin.estimation.explanations.search import Search, Steps
 from gridtwin.estimation.network.layout import BOTH_CLOSED, OPEN
@@ -64,8 +69,8 @@ def _list_candidates(
     if not is_candidate.any():
         return np.flatnonzero(is_candidate)
     ends = hypotheses.branch_ends
-    is_candidate &= (ends["is_presumed_closed"] & (hypotheses.get_trusted_reports(suspected) != OPEN)).all(axis=1)
-    is_candidate &= ~is_unexplained[region.layout.end_bus[: 2 * region.branch_count]].reshape(-1, 2).any(axis=1)
+    is_candidate &= reduce_all(ends["is_presumed_closed"] & (hypotheses.get_trusted_reports(suspected) != OPEN))
+    is_candidate &= ~reduce_any(is_unexplained[region.layout.end_bus[: 2 * region.branch_count]].reshape(-1, 2))
     is_candidate[[item.subject for item in suspected if item.kind == Kind.POSITION]] = False
     return np.flatnonzero(is_candidate)
 
@@ -88,7 +93,9 @@ def _measure_link_shares(search: Search, closed: Analysis, branches: Int64Array)
         # The drop is z * conj(S): its angle is X P - R Q, and its magnitude R P + X Q.
         for part, slopes in enumerate(((impedance.imag, -impedance.real), (impedance.real, impedance.imag))):
             covariances = [scorer.compute_covariance(2 * link + part, 2 * flow + column) for column in range(2)]
-            shares[index, part] = abs(np.dot(slopes, covariances)) * closed.weights[link, part]
+            shares[index, part] = (
+                abs(slopes[0] * covariances[0] + slopes[1] * covariances[1]) * closed.weights[link, part]
+            )
     return shares
 
 
@@ -113,6 +120,6 @@ def _measure_opening_variances(
     # that mean, so its variance is the inverse of the part's bus count, and identifies the part.
     angles = variances[: region.bus_count, 0]
     parts = np.round(1 / np.maximum(closed.variances[: region.bus_count, 0], 0.5 / region.bus_count))
-    for part in np.unique(parts):
-        angles[parts == part] -= np.median(angles[parts == part])
+    for part in set(parts.tolist()):
+        angles[parts == part] -= compute_median(angles[parts == part])
     return np.maximum(variances[: layout.constraint_start], 0.0)

@@ -5,13 +5,21 @@ impedance, zero injection and stepped sensor may therefore be wrong by as much a
 external reliability). The published sigmas cover that. The estimate does not change, so the areas still agree.
 """
 
+import math
 from dataclasses import replace
 
 import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray
 from gridtwin.estimation import parameters
+from gridtwin.estimation.compilation import compile_allocating
 from gridtwin.estimation.explanations.hypotheses import Kind
+from gridtwin.estimation.explanations.reductions import (
+    compute_median,
+    reduce_any,
+    reduce_max,
+    reduce_min,
+)
 from gridtwin.estimation.explanations.score import MIN_REDUNDANCY, Analysis
 from gridtwin.estimation.explanations.search import Search, Steps
 from gridtwin.estimation.measurements.steps import REACTIVE_RATIO
@@ -35,7 +43,8 @@ def measure_protection_variances(
     bounds = bound_errors(analysis.weights, analysis.weights * analysis.residuals, analysis.variances)
     shunt_errors = _bound_shunt_errors(search, analysis) * may_have_moved
     errors = _bound_row_errors(search, analysis, bounds, is_near, shunt_errors)
-    _add_missing_lines(search, bounds, line_powers, errors)
+    if line_powers.any():
+        _add_missing_lines(search, bounds, line_powers, errors)
     links = slice(scorer.region.layout.link_start, scorer.region.layout.balance_start)
     is_movable = scorer.region.is_transformer & find_near_branches(search, may_have_moved)
     errors[links, 1] = np.minimum(bounds[links, 1], parameters.TAP_SIGMA) * is_movable
@@ -53,7 +62,7 @@ def measure_protection_variances(
         yield
         variances = np.maximum(loose_analysis.variances - analysis.variances, 0.0)[: len(variances)]
         # A region's angles refer to their mean, which each error moves too.
-        variances[:bus_count, 0] = np.maximum(variances[:bus_count, 0] - np.median(variances[:bus_count, 0]), 0.0)
+        variances[:bus_count, 0] = np.maximum(variances[:bus_count, 0] - compute_median(variances[:bus_count, 0]), 0.0)
     # An injection is the sum of the flows and the shunt, so only its own reading can tell it from the shunt.
     injections = slice(bus_count, 2 * bus_count)
     shunt_errors[scorer.region.layout.constrained_buses] = 0.0
@@ -86,17 +95,27 @@ def _find_reactive_events(search: Search) -> BoolArray:
     elements = elements[~is_switched.any(axis=0)]
     # A load or a generator moves P more than Q.
     is_near = region.hop_counts[buses[elements]] <= parameters.CLUSTER_HOP_COUNT
-    powers = region.bus_count + np.flatnonzero(steps[region.bus_count :].any(axis=1))
-    largest = (is_near[:, buses[powers], None] * steps[powers]).max(axis=1, initial=0.0)
-    return np.asarray(is_near[largest[:, 1] >= largest[:, 0]].any(axis=0))
+    powers = region.bus_count + np.flatnonzero(reduce_any(steps[region.bus_count :] > 0))
+    active, reactive = ((is_near[:, buses[powers]] * sizes).max(axis=1, initial=0.0) for sizes in steps[powers].T)
+    return np.asarray(is_near[reactive >= active].any(axis=0))
+
+
+@compile_allocating
+def compute_error_bounds(weights: FloatArray, gradients: FloatArray, variances: FloatArray) -> FloatArray:
+    bounds = np.empty(len(weights))
+    for row, weight in enumerate(weights):
+        redundancy = 1 - weight * variances[row]
+        is_checked = redundancy > MIN_REDUNDANCY
+        information = max(weight * redundancy * is_checked, 1e-30)
+        bounds[row] = (
+            abs(gradients[row]) * is_checked + parameters.RIVAL_SIGMAS * math.sqrt(information)
+        ) / information
+    return bounds
 
 
 def bound_errors(weights: FloatArray, gradients: FloatArray, variances: FloatArray) -> FloatArray:
     """Return the largest plausible error of rows with these weights, weighted residuals and estimates' variances."""
-    redundancies = 1 - weights * variances
-    is_checked = redundancies > MIN_REDUNDANCY
-    information = np.maximum(weights * redundancies * is_checked, 1e-30)
-    return np.asarray(np.abs(gradients) * is_checked / information + parameters.RIVAL_SIGMAS / np.sqrt(information))
+    return compute_error_bounds(weights.ravel(), gradients.ravel(), variances.ravel()).reshape(weights.shape)
 
 
 def _bound_shunt_errors(search: Search, analysis: Analysis) -> FloatArray:
@@ -142,8 +161,9 @@ def _bound_missing_loads(search: Search, analysis: Analysis) -> FloatArray:
     The estimate would attribute such a load to an unmetered bus nearby, which would then depart from its schedule.
     """
     region = search.scorer.region
-    is_near = region.hop_counts[region.layout.constrained_buses] <= parameters.CLUSTER_HOP_COUNT
-    return np.asarray((np.abs(measure_departures(search, analysis)[0]) * is_near).max(axis=1, initial=0.0))
+    departures = np.abs(measure_departures(search, analysis)[0])
+    is_near = region.hop_counts[departures > 0][:, region.layout.constrained_buses] <= parameters.CLUSTER_HOP_COUNT
+    return np.asarray((departures[departures > 0, None] * is_near).max(axis=0, initial=0.0))
 
 
 def measure_departures(search: Search, analysis: Analysis) -> tuple[FloatArray, FloatArray]:
@@ -166,9 +186,9 @@ def _compute_impedance_sigmas(search: Search, analysis: Analysis, bounds: FloatA
     """An impedance moves the four rows of its link and balance, and the best checked of them bounds its error."""
     branches = slice(search.scorer.region.layout.link_start, None)
     sensitivities = analysis.sensitivities[branches]
-    shares = (bounds[branches] / np.sqrt(sensitivities + 1e-60)).reshape(2, -1, 2).min(axis=(0, 2))
+    shares = np.minimum(*reduce_min(bounds[branches] / np.sqrt(sensitivities + 1e-60)).reshape(2, -1))
     sigmas = np.minimum(shares, parameters.IMPEDANCE_SIGMA) / parameters.PROTECTION_SIGMAS
-    information = (sensitivities * analysis.weights[branches]).reshape(2, -1, 2).max(axis=(0, 2))
+    information = np.maximum(*reduce_max(sensitivities * analysis.weights[branches]).reshape(2, -1))
     return np.asarray(sigmas * (find_near_branches(search, is_near) & (sigmas**2 * information > 1)))
 
 

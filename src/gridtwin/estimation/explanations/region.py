@@ -17,11 +17,11 @@ from typing import NamedTuple
 import numpy as np
 from scipy.sparse import csr_array
 
-from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array
+from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array, RecordArray
 from gridtwin.estimation import parameters
 from gridtwin.estimation.boundary.blocks import Boundary
 from gridtwin.estimation.compilation import compile_entry
-from gridtwin.estimation.explanations.evidence import Evidence, create_evidence
+from gridtwin.estimation.explanations.evidence import END_DTYPE, READING_DTYPE, STEP_DTYPE, Evidence
 from gridtwin.estimation.solver.patterns import Pattern, create_pattern
 from gridtwin.model.generation import sum_scheduled_generation
 from gridtwin.model.grid import BranchKind
@@ -73,6 +73,18 @@ def _count_hops(layout: RegionLayout, paired_end_count: int, queue: IndexArray, 
                 if end < paired_end_count and distances[layout.end_bus[end ^ 1]] == MAX_HOP_COUNT:
                     queue[tail], tail = layout.end_bus[end ^ 1], tail + 1
                     distances[layout.end_bus[end ^ 1]] = distances[bus] + 1
+
+
+@compile_entry
+def copy_evidence(source: Source, tables: tuple[RecordArray, ...], targets: tuple[RecordArray, ...]) -> None:
+    """Both `tables` and `targets` are the readings, the ends and the shunts of an Evidence."""
+    for index, element in enumerate(source.elements):
+        for part in range(2):
+            targets[0][element, part] = tables[0][source.source_elements[index], part]
+    for index, end in enumerate(source.ends):
+        targets[1][end] = tables[1][source.source_ends[index]]
+    for index, bus in enumerate(source.buses):
+        targets[2][bus] = tables[2][source.source_buses[index]]
 
 
 def _compute_sigmas(values: FloatArray, owners: IndexArray, owner_count: int) -> FloatArray:
@@ -136,6 +148,16 @@ class Region:
                 Source(source, elements, source_elements, own_ends, source_ends, own_buses, source_buses)
             )
         self.own = next(source for source in self.sources if source.area == area)
+        is_paired = self.own.ends < 2 * len(branches)
+        own_ends, source_ends = self.own.ends[is_paired], self.own.source_ends[is_paired]
+        own_count, own_end_count = len(self.own.buses), builder.end_counts[area]
+        self.own_elements, self.own_branches = np.full(2 * (own_count + own_end_count), -1), np.full(own_end_count, -1)
+        """For each element of the area's evidence, the region's; for each end, the region's branch. -1 for none."""
+        self.own_elements[self.own.source_elements], self.own_branches[source_ends] = self.own.elements, own_ends // 2
+        self.published_elements, self.own_ends = self.own_elements.copy(), np.full(own_end_count, -1)
+        """The area of a tie's from end publishes the flow at its to end too."""
+        self.published_elements[2 * own_count + (source_ends ^ 1)] = 2 * bus_count + (own_ends ^ 1)
+        self.own_ends[self.own.source_ends] = self.own.ends
 
         incident_ends = np.argsort(end_bus, kind="stable").astype(np.int32)
         incident_start = np.searchsorted(end_bus[incident_ends], np.arange(bus_count + 1)).astype(np.int32)
@@ -177,19 +199,17 @@ class Region:
         _count_hops(self.layout, 2 * self.branch_count, np.zeros(self.bus_count, np.int32), hop_counts)
         return hop_counts
 
+    def mark_buses(self, is_selected: BoolArray) -> BoolArray:
+        """Return the buses of the reading elements, or of their rows, that are selected."""
+        is_marked = np.zeros(self.bus_count, np.bool_)
+        is_marked[self.element_bus[is_selected.ravel().nonzero()[0] >> (is_selected.ndim - 1)]] = True
+        return is_marked
+
     def gather_evidence(self, area_evidence: Mapping[int, Evidence]) -> Evidence:
-        evidence = create_evidence(self.bus_count, self.end_count)
-        evidence = evidence._replace(readings=evidence.readings[: len(self.element_bus)])
+        readings, ends = np.empty((len(self.element_bus), 2), READING_DTYPE), np.empty(self.end_count, END_DTYPE)
+        evidence = Evidence(readings, ends, np.empty(self.bus_count, np.complex128), np.empty(0, STEP_DTYPE))
         for source in self.sources:
-            part = area_evidence[source.area]
-            indices = (
-                (source.elements, source.source_elements),
-                (source.ends, source.source_ends),
-                (source.buses, source.source_buses),
-            )
-            for target, table, (rows, source_rows) in zip(evidence[:3], part[:3], indices, strict=True):
-                opaque = np.dtype((np.void, table.itemsize))  # NumPy copies records field by field.
-                target.view(opaque)[rows] = table.view(opaque)[source_rows]
+            copy_evidence(source, area_evidence[source.area][:3], evidence[:3])
         return evidence
 
 

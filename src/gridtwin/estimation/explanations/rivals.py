@@ -12,6 +12,9 @@ import numpy as np
 from gridtwin.arrays import FloatArray
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.hypotheses import Explanation, Kind
+from gridtwin.estimation.explanations.reductions import (
+    compute_median,
+)
 from gridtwin.estimation.explanations.search import Search, Steps
 
 _BRANCH_PARAMETER_KINDS = frozenset({Kind.TAP, Kind.SHIFT, Kind.IMPEDANCE})
@@ -51,7 +54,7 @@ def measure_rival_variances(search: Search, rivals: Rivals) -> Steps[FloatArray]
     believed = yield from _compute_values(search, rivals.believed)
     for rival in rivals.minor:
         shifts = (yield from _compute_values(search, rival)) - believed
-        shifts[: region.bus_count, 0] -= np.median(shifts[: region.bus_count, 0])
+        shifts[: region.bus_count, 0] -= compute_median(shifts[: region.bus_count, 0])
         sigma_count = parameters.WEAK_PARAMETER_SIGMAS if rival == search.best else parameters.RIVAL_SIGMAS
         np.fmax(variances[: len(shifts)], (shifts / sigma_count) ** 2, out=variances[: len(shifts)])
     return variances

@@ -6,13 +6,16 @@ from functools import cached_property
 
 import numpy as np
 
-from gridtwin.arrays import ByteArray, FloatArray
+from gridtwin.arrays import BoolArray, ByteArray, FloatArray, Int64Array, RecordArray
 from gridtwin.estimation import parameters
-from gridtwin.estimation.compilation import compile_entry
+from gridtwin.estimation.compilation import compile_allocating, compile_entry
 from gridtwin.estimation.explanations import equations
 from gridtwin.estimation.explanations.energization import find_idle_buses, find_live_readings
 from gridtwin.estimation.explanations.evidence import Evidence
-from gridtwin.estimation.explanations.region import Region
+from gridtwin.estimation.explanations.reductions import (
+    compute_median,
+)
+from gridtwin.estimation.explanations.region import Region, RegionLayout
 from gridtwin.estimation.measurements.readings import LINEAR_CURRENT_SIGMAS
 from gridtwin.estimation.parameters import CUTOFF_TOLERANCE
 from gridtwin.estimation.solver import incremental
@@ -82,6 +85,64 @@ def _compute_row_gains(rows: incremental.LeastSquares, columns: FloatArray) -> N
         columns[4, row] = weight * residual**2 / redundancy if is_checked else 0.0
 
 
+@compile_allocating
+def load_readings(
+    layout: RegionLayout,
+    element_bus: Int64Array,
+    readings: RecordArray,
+    ends: RecordArray,
+    typical_sigma: float,
+    measured: FloatArray,
+    variances: FloatArray,
+    tolerances: FloatArray,
+    flow_limits: FloatArray,
+) -> int:
+    """Fill the last four arguments, as `equations.Problem` describes them. Return the number of used readings."""
+    bus_count, reading_count, injection_sum, largest_power = len(layout.incident_start) - 1, 0, 0.0, 0.0
+    sigmas = np.full(bus_count, typical_sigma)
+    for element in range(len(readings)):
+        for part in range(2):
+            reading, bus = readings[element, part], element_bus[element]
+            value = reading.value if reading.variance < math.inf else 0.0
+            is_small = element >= layout.current_start and value**2 < LINEAR_CURRENT_SIGMAS**2 * reading.variance
+            measured[element, part], variances[element, part] = value, math.inf if is_small else reading.variance
+            reading_count += variances[element, part] < math.inf
+            if element >= bus_count:
+                sigmas[bus] = min(sigmas[bus], reading.sensor_sigma if reading.sensor_sigma > 0 else math.inf)
+                injection_sum += abs(value) * (element < 2 * bus_count)
+                largest_power = max(largest_power, abs(value))
+    for branch in range(len(tolerances)):
+        sigma = min(sigmas[layout.end_bus[2 * branch]], sigmas[layout.end_bus[2 * branch + 1]])
+        tolerances[branch] = parameters.EQUATION_TOLERANCE_RATIO * sigma
+    for index, bus in enumerate(layout.constrained_buses):
+        variances[layout.constraint_start + index] = (parameters.EQUATION_TOLERANCE_RATIO * sigmas[bus]) ** 2
+    supply = injection_sum + 3 * largest_power + 1000 * typical_sigma
+    for end in range(len(ends)):
+        impedance = math.sqrt(ends[end].impedance.real ** 2 + ends[end].impedance.imag ** 2)
+        flow_limits[end] = min(parameters.MAX_DROP_PU / max(impedance, 1e-3), supply)
+    return reading_count
+
+
+@compile_allocating
+def collect_start(
+    layout: RegionLayout, measured: FloatArray, variances: FloatArray, flow_limits: FloatArray, is_idle: BoolArray
+) -> FloatArray:
+    """Return the point of the readings with finite `variances`. A flow without one is the negative of its far end's."""
+    bus_count, paired_count = len(is_idle), 2 * (layout.balance_start - layout.link_start)
+    point = np.zeros((bus_count + len(flow_limits), 2))
+    for bus in range(bus_count):
+        voltage = measured[bus, 1] if variances[bus, 1] < math.inf else 1.0
+        # The prior of a voltage has two modes, and a solve stays in the one in which it starts.
+        point[bus, 1] = 0.0 if is_idle[bus] or voltage < 0.1 else voltage if abs(voltage - 1) < 0.2 else 1.0
+    for end in range(len(flow_limits)):
+        for source in (end ^ 1 if end < paired_count else end, end):
+            for part in range(2):
+                flow, variance = measured[2 * bus_count + source, part], variances[2 * bus_count + source, part]
+                if variance < math.inf and abs(flow) <= flow_limits[source]:
+                    point[bus_count + end, part] = flow if source == end else -flow
+    return point
+
+
 class Scorer:
     """Holds one snapshot of a region's evidence, and the factorization of its latest solve.
 
@@ -91,29 +152,15 @@ class Scorer:
     def __init__(self, region: Region, evidence: Evidence, default_sigma: float) -> None:
         """`default_sigma` stands for that of the power sensors in a region without any."""
         self.region, self.evidence = region, evidence
-        layout, readings, bus_count = region.layout, evidence.readings, region.bus_count
-        shape = (len(region.pattern.entry_start) - 1, 2)
+        shape, sigmas = (len(region.pattern.entry_start) - 1, 2), evidence.readings["sensor_sigma"][region.bus_count :]
+        sigmas = sigmas[sigmas > 0]
         self.measured, self.variances = np.zeros(shape), np.zeros(shape)
-        self.variances[: len(readings)] = readings["variance"]
-        self.measured[: len(readings)] = np.where(np.isfinite(readings["variance"]), readings["value"], 0.0)
-
-        currents = slice(layout.current_start, layout.constraint_start)
-        is_small = self.measured[currents] ** 2 < LINEAR_CURRENT_SIGMAS**2 * self.variances[currents]
-        self.variances[currents][is_small] = np.inf
-
-        sigmas = readings["sensor_sigma"][bus_count:].astype(np.float64)
-        typical_sigma = float(np.median(sigmas[sigmas > 0])) if sigmas.any() else default_sigma
-        bus_sigmas = np.full(bus_count, typical_sigma)
-        np.minimum.at(bus_sigmas, region.element_bus[bus_count:], np.where(sigmas > 0, sigmas, np.inf).min(axis=1))
-        tolerances = parameters.EQUATION_TOLERANCE_RATIO * bus_sigmas
-        self.tolerances: FloatArray = tolerances[layout.end_bus[: 2 * region.branch_count]].reshape(-1, 2).min(axis=1)
-        self.variances[layout.constraint_start : layout.prior_start] = tolerances[layout.constrained_buses, None] ** 2
-        powers = np.abs(self.measured[bus_count : len(readings)])
-        supply = powers[:bus_count].sum() + 3 * powers.max() + 1000 * typical_sigma
-        self._flow_limits = np.minimum(
-            parameters.MAX_DROP_PU / np.maximum(np.abs(evidence.ends["impedance"]), 1e-3), supply
+        self.tolerances, self._flow_limits = np.empty(region.branch_count), np.empty(region.end_count)
+        self._reading_count = load_readings(
+            *(region.layout, region.element_bus, evidence.readings, evidence.ends),
+            compute_median(sigmas) if len(sigmas) else float(default_sigma),
+            *(self.measured, self.variances, self.tolerances, self._flow_limits),
         )
-        self._reading_count = int(np.count_nonzero(np.isfinite(self.variances[: len(readings)])))
         self.solve_count = 0
         self._rows = incremental.allocate_problem(region.pattern)
         self._problem = equations.Problem(
@@ -126,21 +173,11 @@ class Scorer:
 
     def create_start(self, assumptions: Assumptions) -> FloatArray:
         """Return a point made of the readings that `assumptions` keep, which is never far from a solution."""
-        bus_count, stop, paired = self.region.bus_count, len(self.evidence.readings), 2 * self.region.branch_count
-        is_used = np.isfinite(self.variances[:stop] + assumptions.added_variances[:stop])
-        measured = np.where(is_used, assumptions.measured[:stop], np.nan)
-        flows = measured[2 * bus_count : self.region.layout.current_start]
-        flows[np.abs(flows) > self._flow_limits[:, None]] = np.nan
-        opposite = -flows[:paired].reshape(-1, 2, 2)[:, ::-1].reshape(-1, 2)
-        flows[:paired] = np.where(np.isnan(flows[:paired]), opposite, flows[:paired])
-        point = np.concatenate([np.zeros((bus_count, 2)), np.nan_to_num(flows)])
-        point[:bus_count, 1] = np.where(np.abs(measured[:bus_count, 1] - 1) < 0.2, measured[:bus_count, 1], 1.0)
-        # The prior of a voltage has two modes, and a solve stays in the one in which it starts.
-        is_live = find_live_readings(self.region, assumptions.measured, self.variances + assumptions.added_variances)
+        variances = self.variances + assumptions.added_variances
+        is_live = find_live_readings(self.region, assumptions.measured, variances)
         is_joined = (assumptions.models == equations.CLOSED_BRANCH) | (assumptions.models == equations.ANY_POSITION)
         is_idle = find_idle_buses(self.region, self.evidence, is_live, is_joined)
-        point[:bus_count, 1][is_idle | (measured[:bus_count, 1] < 0.1)] = 0.0
-        return point
+        return collect_start(self.region.layout, assumptions.measured, variances, self._flow_limits, is_idle)
 
     def solve(
         self,

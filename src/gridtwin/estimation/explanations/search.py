@@ -185,9 +185,7 @@ class Search:
         candidates = sorted((cost, sorted(item), item) for item, cost in self.costs.items() if cost < limit)
         plausible = [self.best]
         for _, _, candidate in candidates:
-            if not any(
-                all(any(is_covered(narrow, wide) for wide in candidate) for narrow in better) for better in plausible
-            ):
+            if not any(_is_widened(better, candidate) for better in plausible):
                 plausible.append(candidate)
         return plausible
 
@@ -196,7 +194,7 @@ class Search:
         clusters: list[tuple[set[Hypothesis], FloatArray]] = []
         for hypothesis in sorted(item for item in explanation if item.kind not in (Kind.CHANGE, Kind.MODEL)):
             buses = self.hypotheses.find_buses(hypothesis)
-            members, hop_counts = {hypothesis}, self.scorer.region.hop_counts[buses].min(axis=0, initial=99)
+            members, hop_counts = {hypothesis}, self.hypotheses.get_hop_counts(hypothesis)
             is_near = [other[buses].min(initial=99) <= parameters.CLUSTER_HOP_COUNT for _, other in clusters]
             for (other_members, other), is_joined in zip(clusters, is_near, strict=True):
                 if is_joined:
@@ -459,18 +457,19 @@ class Search:
         """Return the ranked hypotheses that are the best in their surroundings, and far from those just `added`."""
         if any(item.kind in (Kind.CHANGE, Kind.MODEL) for item in added):
             return EMPTY
-        hop_counts, selected = self.scorer.region.hop_counts, []
-        distances = hop_counts[np.concatenate([self.hypotheses.find_buses(item) for item in added])].min(
-            axis=0, initial=99
-        )
+        distances, selected = self.hypotheses.count_hops(added), []
         for change, hypothesis in ranked:
             if change > -parameters.MARGIN:
                 break
             buses = self.hypotheses.find_buses(hypothesis)
             if distances[buses].min() > parameters.CLUSTER_HOP_COUNT and hypothesis.kind <= Kind.METER:
                 selected.append(hypothesis)
-            distances = np.minimum(distances, hop_counts[buses].min(axis=0))
+            distances = np.minimum(distances, self.hypotheses.get_hop_counts(hypothesis))
         return frozenset(selected)
+
+
+def _is_widened(narrow: Explanation, wide: Explanation) -> bool:
+    return all(any(is_covered(item, other) for other in wide) for item in narrow - wide)
 
 
 def _is_allowed(hypothesis: Hypothesis, explanation: Explanation, excluded: Explanation) -> bool:

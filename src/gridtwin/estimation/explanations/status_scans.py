@@ -9,6 +9,9 @@ import numpy as np
 from gridtwin.arrays import FloatArray
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.evidence import Evidence
+from gridtwin.estimation.explanations.reductions import (
+    reduce_min,
+)
 from gridtwin.estimation.explanations.region import Region
 from gridtwin.estimation.network.layout import OPEN
 from gridtwin.model.frame import NO_AGE_US
@@ -18,7 +21,7 @@ def measure_closing_variances(region: Region, evidence: Evidence) -> FloatArray:
     """Return what such closings add to the variance of each bus's injection."""
     count, paired = region.bus_count, slice(2 * region.branch_count)
     ends, buses = evidence.ends[paired].reshape(-1, 2), region.layout.end_bus[paired].reshape(-1, 2)
-    scan_ages_us = np.where(ends["report"] == OPEN, ends["scan_age_us"], NO_AGE_US).min(axis=1)
+    scan_ages_us = reduce_min(np.where(ends["report"] == OPEN, ends["scan_age_us"], NO_AGE_US))
     powers, errors = evidence.readings[count : region.layout.current_start], np.zeros(count)
     for branch in np.flatnonzero((scan_ages_us > 0) & (scan_ages_us < NO_AGE_US)).tolist():
         hop_counts = region.hop_counts[buses[branch]].min(axis=0)[region.element_bus[count:][: len(powers)]]

@@ -12,6 +12,10 @@ from gridtwin.arrays import BoolArray, Int64Array
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.energization import find_idle_buses, find_live_readings, label_parts
 from gridtwin.estimation.explanations.evidence import Evidence
+from gridtwin.estimation.explanations.reductions import (
+    match_values,
+    reduce_any,
+)
 from gridtwin.estimation.explanations.region import Region
 from gridtwin.estimation.explanations.score import Analysis
 from gridtwin.estimation.measurements.readings import DEAD_VOLTAGE_PU, SIGNIFICANT_SIGMAS
@@ -45,7 +49,7 @@ def classify_zeros(region: Region, evidence: Evidence, suspects: Int64Array) -> 
     is_unsupplied = find_idle_buses(region, evidence, is_live, is_joined)
     is_dead = is_unsupplied | _find_zero_voltages(region, evidence, is_live)
 
-    is_quiet = is_dead | ~np.isin(np.arange(count), region.element_bus[is_live])
+    is_quiet = is_dead | ~region.mark_buses(is_live)
     parts = label_parts(region, is_joined & ~_find_branches(region, ~is_quiet[end_bus]))
     active = readings[2 * count : region.layout.current_start, 0]
     is_loaded = active["value"] ** 2 > SIGNIFICANT_SIGMAS**2 * active["variance"]
@@ -53,17 +57,17 @@ def classify_zeros(region: Region, evidence: Evidence, suspects: Int64Array) -> 
     loaded_parts = parts[end_bus[_spread_to_ends(region, has_flow & is_joined)]]
     is_proven = _find_witnessed_parts(evidence, parts, loaded_parts)[parts]
     # A part without a zero of its own is reported dead by those of the branches that lead to it.
-    has_own_zero = np.isin(parts, parts[region.element_bus[is_zero.any(axis=1)]])
+    has_own_zero = match_values(parts, parts[region.element_bus[is_zero.any(axis=1)]])
     subject_bus = region.element_bus.copy()
     is_far_subject = (is_dead & ~has_own_zero)[far_bus[flow_ends]]
     subject_bus[2 * count :][is_far_subject] = far_bus[flow_ends][is_far_subject]
     suspects = np.union1d(suspects, readings["gateway"][is_zero & (is_dead & ~is_proven)[subject_bus, None]])
 
-    is_cut = _find_branches(region, is_reported_open & ~np.isin(ends["gateway"], suspects))
+    is_cut = _find_branches(region, is_reported_open & ~match_values(ends["gateway"], suspects))
     # An outage upstream must not confirm an opening that was unproven before: the inputs may have hidden a reclosing.
     was_unproven = is_reported_open & ends["was_distrusted"] & ~_spread_to_ends(region, is_cut)
-    is_proven |= _find_isolated_buses(region, evidence, is_cut) & ~np.isin(parts, parts[end_bus[was_unproven]])
-    is_unloaded = np.isfinite(active["variance"]) & ~is_loaded & ~np.isin(active["gateway"], suspects)
+    is_proven |= _find_isolated_buses(region, evidence, is_cut) & ~match_values(parts, parts[end_bus[was_unproven]])
+    is_unloaded = np.isfinite(active["variance"]) & ~is_loaded & ~match_values(active["gateway"], suspects)
     is_idle = _spread_to_ends(region, is_cut | (~is_joined & _find_branches(region, is_unloaded)))
     is_expected = is_proven[region.element_bus]
     is_expected[2 * count :] |= (is_idle | is_proven[far_bus])[flow_ends]
@@ -71,7 +75,7 @@ def classify_zeros(region: Region, evidence: Evidence, suspects: Int64Array) -> 
     is_doubted = is_dead & ~is_proven
     is_adjacent = (is_doubted[end_bus] | is_doubted[far_bus]) & ~_spread_to_ends(region, has_flow)
     is_end_unproven = (is_adjacent | is_reported_open) & ~_spread_to_ends(region, is_cut)
-    may_be_cut = _find_branches(region, np.isin(parts, parts[is_doubted & ~is_unsupplied])[end_bus])
+    may_be_cut = _find_branches(region, match_values(parts, parts[is_doubted & ~is_unsupplied])[end_bus])
     gateways = np.unique(readings["gateway"][is_zero & is_doubted[subject_bus, None]]).tolist()
     return Zeros(is_zero & ~is_expected[:, None], is_end_unproven, may_be_cut & is_joined & ~has_flow, gateways)
 
@@ -85,15 +89,17 @@ def find_unrefuted_readings(region: Region, evidence: Evidence, zeros: Zeros, an
     # A larger variance stems from the priors of the voltages, which refute nothing.
     is_refuted[: region.bus_count] &= variances[: region.bus_count] < (parameters.VOLTAGE_PRIOR_SIGMA_PU / 10) ** 2
     is_refuted[region.layout.current_start :] = False
-    return np.isin(readings["gateway"], np.setdiff1d(zeros.outage_gateways, readings["gateway"][is_refuted]))
+    return match_values(readings["gateway"], np.setdiff1d(zeros.outage_gateways, readings["gateway"][is_refuted]))
 
 
 def _find_branches(region: Region, is_end_selected: BoolArray) -> BoolArray:
-    return np.asarray(is_end_selected[: 2 * region.branch_count].reshape(-1, 2).any(axis=1))
+    return reduce_any(is_end_selected[: 2 * region.branch_count].reshape(-1, 2))
 
 
 def _spread_to_ends(region: Region, is_branch_selected: BoolArray) -> BoolArray:
-    return np.pad(is_branch_selected.repeat(2), (0, region.end_count - 2 * region.branch_count))
+    return np.concatenate(
+        [is_branch_selected.repeat(2), np.zeros(region.end_count - 2 * region.branch_count, np.bool_)]
+    )
 
 
 def _find_zero_voltages(region: Region, evidence: Evidence, is_live: BoolArray) -> BoolArray:

@@ -257,7 +257,9 @@ def compute_row_covariance(pattern: Pattern, problem: LeastSquares, first_row: i
             x0, x1, y0, y1 = sign * x0, sign * x1, sign * y0, sign * y1
             for block in range(diagonal + 1, pattern.column_start[column + 1]):
                 target = pattern.block_row[block]
-                _add_product(unit, target, create_block(x0, x1, y0, y1), transpose_block(load_block(problem.factor, block)))
+                _add_product(
+                    unit, target, create_block(x0, x1, y0, y1), transpose_block(load_block(problem.factor, block))
+                )
                 is_dirty[target] = True
     return covariance
 
