@@ -204,7 +204,7 @@ def fit_candidates(
             pattern, column = candidates.patterns[candidate, part], columns[part]
             if SPARSE_ROW_RATIO * count < row_count:
                 for row in rows:
-                    for item in (widen_integer(row), row ^ 1):
+                    for item in (widen_integer(row), widen_integer(row ^ 1)):
                         column[item] = candidates.size * _get_effect(responses, pattern, item)
             else:
                 _fill_effects(responses, pattern, candidates.size, column)

@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 from typing import Protocol, TypeAlias
 
 Payload: TypeAlias = bytes | bytearray | memoryview
-FORMAT_VERSION = 5
+FORMAT_VERSION = 6
 """Of all payloads. It is part of each tag, so a worker never receives a payload of another format."""
 
 MAX_RADIX = 16

@@ -10,7 +10,7 @@ from typing import TypeAlias, TypeVar
 
 import numpy as np
 
-from gridtwin.arrays import FloatArray
+from gridtwin.arrays import ByteArray, FloatArray
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations import proposals
 from gridtwin.estimation.explanations.challenges import ChallengeLog
@@ -191,7 +191,7 @@ class Search:
 
     def list_clusters(self, explanation: Explanation) -> list[Explanation]:
         """Return the groups of local hypotheses that are so close to each other that they may have one cause."""
-        clusters: list[tuple[set[Hypothesis], FloatArray]] = []
+        clusters: list[tuple[set[Hypothesis], ByteArray]] = []
         for hypothesis in sorted(item for item in explanation if item.kind not in (Kind.CHANGE, Kind.MODEL)):
             buses = self.hypotheses.find_buses(hypothesis)
             members, hop_counts = {hypothesis}, self.hypotheses.get_hop_counts(hypothesis)

@@ -19,22 +19,18 @@ from gridtwin.estimation.compilation import (
     widen_integer,
 )
 from gridtwin.estimation.parameters import MIN_PIVOT, MIN_WEIGHT, ROUNDING_RATIO
-from gridtwin.estimation.solver.patterns import Pattern
-from gridtwin.estimation.solver.vectors import (
-    Block,
-    add_blocks,
-    add_product,
-    create_block,
-    fill_block,
-    load_block,
-    load_repeated_pair,
+from gridtwin.estimation.solver.lanes import (
+    Lanes,
+    broadcast_value,
+    load_lanes,
     multiply_blocks,
-    multiply_lanes,
-    sum_rows,
+    pack_lanes,
+    shuffle_lanes,
+    store_lanes,
     transpose_block,
-    unpack_block,
-    write_block,
+    unpack_lanes,
 )
+from gridtwin.estimation.solver.patterns import Pattern
 
 
 class LeastSquares(NamedTuple):
@@ -94,8 +90,22 @@ def store_block(table: FloatArray, index: int, a0: float, a1: float, a2: float, 
 
 
 @compile_inline
-def _add_product(table: FloatArray, index: int, first: Block, second: Block) -> None:
-    write_block(table, index, add_product(load_block(table, index), first, second))
+def _repeat_pair(table: FloatArray, index: int) -> Lanes:
+    """Return the block whose two rows are pair `index`."""
+    first, second = load_pair(table, index)
+    return pack_lanes(first, second, first, second)
+
+
+@compile_inline
+def _sum_rows(block: Lanes) -> tuple[float, float]:
+    a0, a1, a2, a3 = unpack_lanes(block)
+    return a0 + a1, a2 + a3
+
+
+@compile_inline
+def _add_product(table: FloatArray, index: int, first: Lanes, second: Lanes) -> None:
+    total = load_lanes(table, index) + shuffle_lanes(first, "0022") * shuffle_lanes(second, "0101")
+    store_lanes(table, index, total + shuffle_lanes(first, "1133") * shuffle_lanes(second, "2323"))
 
 
 @compile_inline
@@ -104,26 +114,26 @@ def _get_range(starts: IndexArray, index: int) -> range:
 
 
 @compile_inline
-def _load_weights(problem: LeastSquares, element: int) -> Block:
+def _load_weights(problem: LeastSquares, element: int) -> Lanes:
     """Return the block with an element's two weights in each row."""
-    return add_blocks(load_repeated_pair(problem.weights, element), fill_block(MIN_WEIGHT))
+    return _repeat_pair(problem.weights, element) + broadcast_value(MIN_WEIGHT)
 
 
 @compile_inline
 def _assemble_column(pattern: Pattern, problem: LeastSquares, column: int) -> tuple[float, float]:
     """Set a column of H' W H in `factor`, and return its part of H' W `mismatches`."""
-    jacobian, gradient = problem.jacobian, fill_block(0.0)
+    jacobian, gradient = problem.jacobian, broadcast_value(0.0)
     for block in _get_range(pattern.column_start, column):
-        write_block(problem.factor, block, gradient)
+        store_lanes(problem.factor, block, gradient)
     for pair in _get_range(pattern.pair_start, column):
         left, right, block, element = _load_quadruple(pattern.pairs, pair)
-        weighted = multiply_lanes(transpose_block(load_block(jacobian, left)), _load_weights(problem, element))
-        _add_product(problem.factor, block, weighted, load_block(jacobian, right))
+        weighted = transpose_block(load_lanes(jacobian, left)) * _load_weights(problem, element)
+        _add_product(problem.factor, block, weighted, load_lanes(jacobian, right))
     for position in _get_range(pattern.column_entry_start, column):
         entry, element = load_pair(pattern.column_entries, position)
-        weighted = multiply_lanes(_load_weights(problem, element), load_repeated_pair(problem.mismatches, element))
-        gradient = add_blocks(gradient, multiply_lanes(transpose_block(load_block(jacobian, entry)), weighted))
-    return sum_rows(gradient)
+        weighted = _load_weights(problem, element) * _repeat_pair(problem.mismatches, element)
+        gradient += transpose_block(load_lanes(jacobian, entry)) * weighted
+    return _sum_rows(gradient)
 
 
 @compile_inline
@@ -133,36 +143,36 @@ def _eliminate_column(pattern: Pattern, problem: LeastSquares, column: int) -> N
     d0, _, _, d3 = _load_quadruple(factor, diagonal)
     sign, min_pivot = pattern.signs[column], max(MIN_PIVOT, ROUNDING_RATIO * max(d0, d3))
     min_first, min_second = (min_pivot, min_pivot) if sign > 0 else (-d0, -d3)
-    known = fill_block(0.0)
+    known = broadcast_value(0.0)
     for update in _get_range(pattern.update_start, column):
         first, source = load_pair(pattern.updates, update)
-        left, block = load_block(factor, first), widen_integer(first)
-        known = add_blocks(known, multiply_lanes(left, load_repeated_pair(problem.forward, source)))
-        right = multiply_lanes(transpose_block(left), fill_block(-pattern.signs[source]))
+        left, block = load_lanes(factor, first), widen_integer(first)
+        known += left * _repeat_pair(problem.forward, source)
+        right = transpose_block(left) * broadcast_value(-pattern.signs[source])
         for position in _get_range(pattern.target_start, first):
-            _add_product(factor, pattern.targets[position], load_block(factor, block), right)
+            _add_product(factor, pattern.targets[position], load_lanes(factor, block), right)
             block += 1
-    (d0, _, d2, d3), (x0, x1) = _load_quadruple(factor, diagonal), sum_rows(known)
+    (d0, _, d2, d3), (x0, x1) = _load_quadruple(factor, diagonal), _sum_rows(known)
     t0 = 1 / math.sqrt(max(sign * d0, min_first))
     t3 = 1 / math.sqrt(max(sign * d3 - (d2 * t0) ** 2, min_second))
     t2 = -sign * d2 * t0 * t0 * t3
-    write_block(factor, diagonal, create_block(t0, 0.0, t2, t3))
+    store_lanes(factor, diagonal, pack_lanes(t0, 0.0, t2, t3))
     store_pair(problem.forward, column, sign * t0 * (y0 - x0), sign * (t2 * (y0 - x0) + t3 * (y1 - x1)))
     for block in range(diagonal + 1, pattern.column_start[column + 1]):
-        write_block(factor, block, multiply_blocks(load_block(factor, block), create_block(t0, t2, 0.0, t3)))
+        store_lanes(factor, block, multiply_blocks(load_lanes(factor, block), pack_lanes(t0, t2, 0.0, t3)))
 
 
 @compile_inline
 def _substitute_backward(pattern: Pattern, factor: FloatArray, forward: FloatArray, solution: FloatArray) -> None:
     for column in range(len(pattern.column_start) - 2, -1, -1):
-        diagonal, sign, known = pattern.column_start[column], pattern.signs[column], fill_block(0.0)
+        diagonal, sign, known = pattern.column_start[column], pattern.signs[column], broadcast_value(0.0)
         for block in range(pattern.column_start[column + 1] - 1, diagonal, -1):
-            values = load_repeated_pair(solution, pattern.block_row[make_unsigned(block)])
-            known = add_blocks(known, multiply_lanes(transpose_block(load_block(factor, block)), values))
+            values = _repeat_pair(solution, pattern.block_row[make_unsigned(block)])
+            known += transpose_block(load_lanes(factor, block)) * values
         (t0, _, t2, t3), (y0, y1), (x0, x1) = (
             _load_quadruple(factor, diagonal),
             load_pair(forward, column),
-            sum_rows(known),
+            _sum_rows(known),
         )
         y0, y1 = y0 - sign * x0, y1 - sign * x1
         store_pair(solution, column, t0 * y0 + t2 * y1, t3 * y1)
@@ -186,13 +196,13 @@ def solve_problem(pattern: Pattern, problem: LeastSquares) -> float:
     _substitute_backward(pattern, problem.factor, problem.forward, problem.step)
     squares = 0.0
     for element in range(len(problem.is_changed)):
-        change = fill_block(0.0)
+        change = broadcast_value(0.0)
         for entry in _get_range(pattern.entry_start, element):
-            step = load_repeated_pair(problem.step, pattern.entry_variable[entry])
-            change = add_blocks(change, multiply_lanes(load_block(problem.jacobian, entry), step))
+            step = _repeat_pair(problem.step, pattern.entry_variable[entry])
+            change += load_lanes(problem.jacobian, entry) * step
         (r0, r1), (x0, x1), (w0, w1) = (
             load_pair(problem.mismatches, element),
-            sum_rows(change),
+            _sum_rows(change),
             load_pair(problem.weights, element),
         )
         store_pair(problem.residuals, element, r0 - x0, r1 - x1)
@@ -207,28 +217,28 @@ def compute_row_variances(pattern: Pattern, problem: LeastSquares, variances: Fl
     variances[:], identity = 0.0, len(pattern.entry_variable)
     for column in range(len(pattern.column_start) - 2, -1, -1):
         diagonal, stop = widen_integer(pattern.column_start[column]), widen_integer(pattern.column_start[column + 1])
-        inverse, sign = load_block(factor, diagonal), pattern.signs[column]
-        own = multiply_blocks(transpose_block(inverse), multiply_lanes(inverse, fill_block(sign)))
-        inverse = multiply_lanes(inverse, fill_block(-sign))
+        inverse, sign = load_lanes(factor, diagonal), pattern.signs[column]
+        own = multiply_blocks(transpose_block(inverse), inverse * broadcast_value(sign))
+        inverse = inverse * broadcast_value(-sign)
         for block in range(diagonal + 1, stop):
-            write_block(unit, block - diagonal, multiply_blocks(load_block(factor, block), inverse))
-            write_block(covariance, block, fill_block(0.0))
+            store_lanes(unit, block - diagonal, multiply_blocks(load_lanes(factor, block), inverse))
+            store_lanes(covariance, block, broadcast_value(0.0))
         for block in range(diagonal + 1, stop):
-            shift, multiplier = pattern.target_start[make_unsigned(block)] - block, load_block(unit, block - diagonal)
-            known = load_block(covariance, pattern.targets[make_unsigned(shift + block)])
-            total = add_product(load_block(covariance, block), known, multiplier)
+            shift, multiplier = pattern.target_start[make_unsigned(block)] - block, load_lanes(unit, block - diagonal)
+            known = load_lanes(covariance, pattern.targets[make_unsigned(shift + block)])
+            total = load_lanes(covariance, block) + multiply_blocks(known, multiplier)
             for other in range(block + 1, stop):
-                known = load_block(covariance, pattern.targets[make_unsigned(shift + other)])
+                known = load_lanes(covariance, pattern.targets[make_unsigned(shift + other)])
                 _add_product(covariance, other, known, multiplier)
-                total = add_blocks(total, multiply_blocks(transpose_block(known), load_block(unit, other - diagonal)))
-            write_block(covariance, block, total)
-            own = add_product(own, transpose_block(multiplier), total)
-        d0, d1, _, d3 = unpack_block(own)
-        write_block(covariance, diagonal, create_block(d0, d1, d1, d3))
+                total += multiply_blocks(transpose_block(known), load_lanes(unit, other - diagonal))
+            store_lanes(covariance, block, total)
+            own += multiply_blocks(transpose_block(multiplier), total)
+        d0, d1, _, d3 = unpack_lanes(own)
+        store_lanes(covariance, diagonal, pack_lanes(d0, d1, d1, d3))
         for pair in _get_range(pattern.pair_start, column):
             left, right, block, element = _load_quadruple(pattern.pairs, pair)
-            product = multiply_blocks(load_block(jacobian, left), load_block(covariance, block))
-            v0, v1 = sum_rows(multiply_lanes(product, load_block(jacobian, right)))
+            product = multiply_blocks(load_lanes(jacobian, left), load_lanes(covariance, block))
+            v0, v1 = _sum_rows(product * load_lanes(jacobian, right))
             # With a multiplier, the variance is H times the covariance of the variables and the multiplier.
             count = 1.0 + ((block != diagonal) & (max(left, right) < identity)) - (left > identity)
             first, second = load_pair(variances, element)
@@ -258,7 +268,7 @@ def compute_row_covariance(pattern: Pattern, problem: LeastSquares, first_row: i
             for block in range(diagonal + 1, pattern.column_start[column + 1]):
                 target = pattern.block_row[block]
                 _add_product(
-                    unit, target, create_block(x0, x1, y0, y1), transpose_block(load_block(problem.factor, block))
+                    unit, target, pack_lanes(x0, x1, y0, y1), transpose_block(load_lanes(problem.factor, block))
                 )
                 is_dirty[target] = True
     return covariance

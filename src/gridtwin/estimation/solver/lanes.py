@@ -13,6 +13,7 @@ from numba import extending, types
 from numba.core.typing.templates import ConcreteTemplate, infer_global
 
 from gridtwin.arrays import FloatArray
+from gridtwin.estimation.compilation import compile_inline
 
 
 class Lanes(Protocol):
@@ -107,3 +108,13 @@ unpack_lanes = cast(Callable[[Lanes], tuple[float, float, float, float]], extend
 shuffle_lanes = cast(Callable[[Lanes, str], Lanes], extending.intrinsic(prefer_literal=True)(_shuffle_lanes))
 """The second argument is a literal, such as "0022", with the source of each lane."""
 broadcast_value = cast(Callable[[float], Lanes], extending.intrinsic(_broadcast_value))
+
+
+@compile_inline
+def multiply_blocks(a: Lanes, b: Lanes) -> Lanes:
+    return shuffle_lanes(a, "0022") * shuffle_lanes(b, "0101") + shuffle_lanes(a, "1133") * shuffle_lanes(b, "2323")
+
+
+@compile_inline
+def transpose_block(block: Lanes) -> Lanes:
+    return shuffle_lanes(block, "0213")

@@ -30,9 +30,11 @@ from gridtwin.estimation.solver.lanes import (
     Lanes,
     broadcast_value,
     load_lanes,
+    multiply_blocks,
     pack_lanes,
     shuffle_lanes,
     store_lanes,
+    transpose_block,
     unpack_lanes,
 )
 
@@ -52,16 +54,6 @@ def compute_probe(pivot: float, scale: float, unknown: int, side: int) -> float:
     mixed = ((mixed ^ (mixed >> 13)) * 1664525) & 0x7FFFFFFF
     uniform = (mixed >> 7) / 2.0**24 - 0.5
     return amplitude * (math.copysign(0.5, uniform) + 2 * uniform)
-
-
-@compile_inline
-def _multiply_blocks(a: Lanes, b: Lanes) -> Lanes:
-    return shuffle_lanes(a, "0022") * shuffle_lanes(b, "0101") + shuffle_lanes(a, "1133") * shuffle_lanes(b, "2323")
-
-
-@compile_inline
-def _transpose_block(block: Lanes) -> Lanes:
-    return shuffle_lanes(block, "0213")
 
 
 @compile_inline
@@ -125,7 +117,7 @@ def assemble_gain(tables: Tables, structure: Structure) -> None:
         ):
             a, b = load_lanes(jacobian, pairs[pair, 0]) * weights, load_lanes(jacobian, pairs[pair, 1])
             block = pairs[pair, 2]
-            store_lanes(gain, block, load_lanes(gain, block) + _multiply_blocks(_transpose_block(a), b))
+            store_lanes(gain, block, load_lanes(gain, block) + multiply_blocks(transpose_block(a), b))
 
 
 @compile_helper
@@ -179,7 +171,7 @@ def factorize_gain(tables: Tables, structure: Structure, damping: float) -> floa
         y0, y1 = t0 * y0 + t1 * y1, t2 * y0 + t3 * y1
         _store_sides(forward, column, y0, y1)
         for block in range(diagonal + 1, stop):
-            store_lanes(factor, block, _multiply_blocks(load_lanes(factor, block), _transpose_block(inverse)))
+            store_lanes(factor, block, multiply_blocks(load_lanes(factor, block), transpose_block(inverse)))
         for block in range(diagonal + 1, stop):
             row = _get_item(block_row, block)
             (b0, b1, b2, b3), (x0, x1) = _broadcast_block(factor, block), _load_sides(forward, row)
@@ -187,7 +179,7 @@ def factorize_gain(tables: Tables, structure: Structure, damping: float) -> floa
             square = max(factor[np.uint64(block), 0] ** 2, factor[np.uint64(block), 2] ** 2)
             cancelled = scale * min(major_inverse * major_inverse * square, 1.0)
             scales[np.uint64(row)] = max(scales[np.uint64(row)], cancelled)
-            transposed, shift_index = _transpose_block(load_lanes(factor, block)), cursor - block
+            transposed, shift_index = transpose_block(load_lanes(factor, block)), cursor - block
             for other in range(block, stop):
                 target = _get_item(targets, shift_index + other)
                 difference = _subtract_product(load_lanes(factor, target), load_lanes(factor, other), transposed)
@@ -231,10 +223,10 @@ def _invert_on_pattern(structure: Structure) -> None:
         diagonal, stop = _get_item(column_start, column), _get_item(column_start, column + 1)
         inverse = load_lanes(factor, diagonal)
         for block in range(diagonal + 1, stop):
-            store_lanes(unit, block - diagonal, _multiply_blocks(load_lanes(factor, block), inverse))
+            store_lanes(unit, block - diagonal, multiply_blocks(load_lanes(factor, block), inverse))
             store_lanes(covariance, block, zero)
         column_cursor -= (stop - diagonal) * (stop - diagonal - 1) >> 1
-        cursor, own = column_cursor, _multiply_blocks(_transpose_block(inverse), inverse)
+        cursor, own = column_cursor, multiply_blocks(transpose_block(inverse), inverse)
         for block in range(diagonal + 1, stop):
             multiplier, row_variance = (
                 load_lanes(unit, block - diagonal),
@@ -255,7 +247,7 @@ def _invert_on_pattern(structure: Structure) -> None:
                 lower += shuffle_lanes(known, "1133") * other_multiplier
             result = load_lanes(covariance, block) - _fold_transposed_product(upper, lower)
             store_lanes(covariance, block, result)
-            own -= _multiply_blocks(_transpose_block(multiplier), result)
+            own -= multiply_blocks(transpose_block(multiplier), result)
             cursor += stop - block
         store_lanes(covariance, diagonal, shuffle_lanes(own, "0113"))
 
@@ -270,7 +262,7 @@ def compute_variances(tables: Tables, structure: Structure, is_global: bool) -> 
         for pair in range(
             make_unsigned(_get_item(pair_start, element)), make_unsigned(_get_item(pair_start, element + 1))
         ):
-            product = _multiply_blocks(
+            product = multiply_blocks(
                 load_lanes(jacobian, pairs[pair, 0]), load_lanes(structure.covariance, pairs[pair, 2])
             )
             sums += product * (load_lanes(jacobian, pairs[pair, 1]) * broadcast_value(structure.pair_counts[pair]))
