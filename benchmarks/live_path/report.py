@@ -30,6 +30,7 @@ FIGURES = {
     "never": "never_shown_sample_count",
     "GiB": "server_memory_gib",
     "error": "error_ratio",
+    "median_error": "median_error_ratio",
     "coverage": "coverage",
     "3sigma": "three_sigma_fraction",
     "whatif50": "what_if_p50_s",
