@@ -5,8 +5,8 @@ import contextlib
 
 from gridtwin.estimation.boundary.exchange import create_memory_exchanges
 from gridtwin.estimation.boundary.placement import assign_areas
-from gridtwin.estimation.estimator import Estimator
 from gridtwin.model.state import concatenate_states
+from gridtwin.topology.estimator import create_estimator
 
 IDLE_STEPS_PER_MS = 0.6
 """A worker is idle for 60% of the time, and a step of a search takes 1 ms."""
@@ -17,7 +17,7 @@ class WorkerGroup:
 
     def __init__(self, system, worker_count, random):
         self._system, self._random = system, random
-        self.estimators = [Estimator(system) for _ in range(worker_count)]
+        self.estimators = [create_estimator(system) for _ in range(worker_count)]
         self._active = list(self.estimators)
         self.area_worker = assign_areas(system.partition, worker_count)
         self._states, self.checkpoints = {}, {}
@@ -40,7 +40,9 @@ class WorkerGroup:
             for index, estimator in enumerate(self._active)
         ]
         self._states = {area: state for part in await asyncio.gather(*calls) for area, state in part.items()}
-        self.checkpoints = {area: self.get_area(area).create_checkpoint() for area in sorted(self._states)}
+        self.checkpoints = {
+            area: self._active[self.area_worker[area]].create_checkpoints([area])[area] for area in sorted(self._states)
+        }
         return concatenate_states([self._states[area] for area in sorted(self._states)])
 
     def run_deferred_searches(self, interval_ms):

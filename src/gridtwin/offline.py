@@ -8,7 +8,6 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray
 from gridtwin.errors import InvalidInputError
-from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.model.assembly import build_system, choose_area_count
 from gridtwin.model.importers.measurements import CurrentPhasors
@@ -18,6 +17,7 @@ from gridtwin.model.state import BUS_COLUMNS, State
 from gridtwin.model.system import System
 from gridtwin.model.tables import find_rows, select_rows
 from gridtwin.telemetry.offline import build_frames
+from gridtwin.topology.estimator import AnyEstimator, create_estimator
 
 MAX_CLOCK_LEAD_US = 86_400_000_000
 """A reading this far ahead of the machine's clock does not set the default as-of time, unless all readings are."""
@@ -63,7 +63,7 @@ def estimate_files(
         raise InvalidInputError(f"model={str(model_path)!r} has no readings for these sensors; pass --readings")
     if as_of_us is None:
         as_of_us = find_newest_valid_time(readings, time.time_ns() // 1000)
-    estimator = Estimator(system, rejects_bad_data=rejects_bad_data)
+    estimator = create_estimator(system, rejects_bad_data=rejects_bad_data)
     if readings_path is None and model.current_phasors is not None:
         state = _estimate_with_current_phasors(estimator, readings, as_of_us, model.current_phasors)
     else:
@@ -71,7 +71,7 @@ def estimate_files(
     return Estimate(system, state, as_of_us, _count_expired_sensors(system.sensors, readings, as_of_us), notes)
 
 
-def estimate_readings(estimator: Estimator, readings: Readings, as_of_us: int) -> State:
+def estimate_readings(estimator: AnyEstimator, readings: Readings, as_of_us: int) -> State:
     estimator.reset()
     system = estimator.system
     for time_us in _list_report_times(system.sensors, readings, as_of_us):
@@ -121,7 +121,7 @@ def _count_expired_sensors(sensors: Sensors, readings: Readings, as_of_us: int) 
 
 
 def _estimate_with_current_phasors(
-    estimator: Estimator, readings: Readings, as_of_us: int, phasors: CurrentPhasors
+    estimator: AnyEstimator, readings: Readings, as_of_us: int, phasors: CurrentPhasors
 ) -> State:
     """Iterate S = V * conj(I) with the estimated voltages. A phasor whose voltage is not determined is omitted."""
     system = estimator.system

@@ -1,21 +1,39 @@
 """The whole estimate in one process."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from typing import Protocol
 
 import numpy as np
 
-from gridtwin.estimation.boundary.exchange import create_memory_exchanges
+from gridtwin.arrays import IndexArray
+from gridtwin.estimation.boundary.exchange import Exchange, create_memory_exchanges
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.model.frame import Frame
 from gridtwin.model.state import State, concatenate_states
 from gridtwin.model.system import System
 
 
+class FrameEstimator(Protocol):
+    """An `Estimator`, or the topology processor around one."""
+
+    def advance_deferred_search(self) -> bool: ...
+
+    async def estimate(
+        self,
+        as_of_us: int,
+        frames: Mapping[int, Frame | None],
+        area_worker: IndexArray,
+        worker_index: int,
+        exchange: Exchange,
+        is_live: bool = True,
+    ) -> dict[int, State]: ...
+
+
 def estimate_frames(
     system: System,
     frames: Sequence[Frame | None],
     as_of_us: int,
-    estimator: Estimator | None = None,
+    estimator: FrameEstimator | None = None,
     *,
     is_live: bool = False,
 ) -> State:

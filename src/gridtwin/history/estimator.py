@@ -35,6 +35,7 @@ from gridtwin.model.state import Label, Reason, State, create_unknown_state
 from gridtwin.model.system import System
 from gridtwin.runtime.process import release_freed_memory
 from gridtwin.telemetry.layout import STATUS_LOOKBACK_US
+from gridtwin.topology.reduction import ReductionCache
 from gridtwin.versions.codec import encode_delta, encode_keyframe
 
 VERSION_OFFSETS_US = (0, -1_200_000, -3_600_000, 1_200_000, 3_600_000)
@@ -77,6 +78,7 @@ class EstimatorCache:
     def __init__(self) -> None:
         self._estimator: Estimator | None = None
         self._cells: dict[str, CellIndex] = {}
+        self.reductions = ReductionCache()
 
     def get_cell_index(self, system: System) -> CellIndex:
         if system.content_hash not in self._cells:
@@ -127,7 +129,7 @@ class PastEstimate:
         base, max_age_us = versions[0], MAX_READING_AGE_US if surroundings.later else MAX_RECENT_BASE_AGE_US
         self._has_base = base is not None and time_us - base.as_of_us <= max_age_us
         self._base = base if base is not None and self._has_base else Version(time_us, _create_empty_state(system))
-        self._frames = frames = _restore_old_reports(system, frames, self._base, time_us)
+        self._frames = frames = restore_old_reports(system, frames, self._base, time_us)
         self._checkpoints = base.checkpoints if base is not None else ()
         self._innovations = innovations = Innovations(system, frames, self._base.state)
         self._is_changed = innovations.find_changed_buses(surroundings.later)
@@ -336,7 +338,7 @@ class PastEstimate:
         return estimate, has_failed
 
 
-def _restore_old_reports(
+def restore_old_reports(
     system: System, frames: Mapping[int, Frame], base: Version, time_us: int
 ) -> Mapping[int, Frame]:
     """Return `frames` with the breaker reports that precede a scan's lookback, and that `base` has still confirmed."""

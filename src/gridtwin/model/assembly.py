@@ -4,15 +4,16 @@ from dataclasses import replace
 
 import numpy as np
 
-from gridtwin.arrays import IndexArray
+from gridtwin.arrays import IndexArray, Int64Array
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.graph import find_components
-from gridtwin.model.grid import Grid
+from gridtwin.model.grid import Grid, get_end_buses
+from gridtwin.model.indexing import index_system
 from gridtwin.model.partitioning import partition_graph
-from gridtwin.model.sensors import ELEMENT_TYPES, QUANTITY_KINDS, ElementType, SensorKind, Sensors
+from gridtwin.model.sensors import ELEMENT_TYPES, ElementType, SensorKind, Sensors
 from gridtwin.model.storage import compute_content_hash
-from gridtwin.model.system import Breakers, Partition, Quantities, System
-from gridtwin.model.tables import compute_group_starts, invert_permutation, select_rows
+from gridtwin.model.system import System
+from gridtwin.model.tables import invert_permutation, select_rows
 from gridtwin.model.validation import find_home_buses, validate_grid, validate_sensors
 
 BUSES_PER_AREA = 128
@@ -21,7 +22,13 @@ MIN_TIE_IMPEDANCE_PU = 2e-4
 
 
 def choose_area_count(grid: Grid) -> int:
-    return max(1, len(grid.buses) // BUSES_PER_AREA)
+    return max(1, len(_list_electrical_buses(grid)) // BUSES_PER_AREA)
+
+
+def _list_electrical_buses(grid: Grid) -> Int64Array:
+    """Return one of each set of buses that switches can join. The estimate's cost follows their number."""
+    components = find_components(len(grid.buses), *get_end_buses(grid)[grid.branches.switch_kind > 0].T)[1]
+    return np.unique(components, return_index=True)[1]
 
 
 def build_system(grid: Grid, sensors: Sensors, area_count: int) -> System:
@@ -37,8 +44,9 @@ def build_system(grid: Grid, sensors: Sensors, area_count: int) -> System:
     home_bus = find_home_buses(grid, sensors.kind, sensors.element_index, sensors.side)
     bus_group = group_buses(grid, sensors, home_bus)
     branches = grid.branches
+    weights = np.bincount(bus_group[_list_electrical_buses(grid)])
     group_area, merge_children = partition_graph(
-        np.bincount(bus_group), bus_group[branches.from_bus_index], bus_group[branches.to_bus_index], area_count
+        weights, bus_group[branches.from_bus_index], bus_group[branches.to_bus_index], area_count
     )
     system = assemble_system(grid, sensors, group_area[bus_group], merge_children)
     return replace(system, content_hash=compute_content_hash(system))
@@ -46,7 +54,6 @@ def build_system(grid: Grid, sensors: Sensors, area_count: int) -> System:
 
 def assemble_system(grid: Grid, sensors: Sensors, bus_area: IndexArray, merge_children: IndexArray) -> System:
     """Return the system with the given areas, each a union of the groups of `group_buses`, without its hash."""
-    area_count, branches = len(merge_children) + 1, grid.branches
     home_bus = find_home_buses(grid, sensors.kind, sensors.element_index, sensors.side)
     # A generator with a status sensor may start, although the model has it out of service.
     is_zero_injection = grid.buses.is_zero_injection.copy()
@@ -57,28 +64,7 @@ def assemble_system(grid: Grid, sensors: Sensors, bus_area: IndexArray, merge_ch
 
     ordered_grid, bus_index, branch_index = _reorder_grid(grid, bus_area)
     ordered_sensors = _reorder_sensors(sensors, gateway_area, bus_index, branch_index)
-    sensor_area = np.sort(gateway_area)[ordered_sensors.gateway_index]
-    target_index, quantity_sensor, breaker_sensor = _find_targets(ordered_sensors, sensor_area)
-    kind, element_index, side = ordered_sensors.kind, ordered_sensors.element_index, ordered_sensors.side
-    return System(
-        grid=ordered_grid,
-        sensors=ordered_sensors,
-        gateway_sensor_start=compute_group_starts(ordered_sensors.gateway_index, len(gateway_area)),
-        sensor_target_index=target_index,
-        quantities=Quantities(
-            QUANTITY_KINDS[kind[quantity_sensor]], element_index[quantity_sensor], side[quantity_sensor]
-        ),
-        breakers=Breakers(element_index[breaker_sensor], side[breaker_sensor], breaker_sensor),
-        partition=Partition(
-            bus_start=compute_group_starts(bus_area, area_count),
-            branch_start=compute_group_starts(bus_area[branches.from_bus_index], area_count),
-            gateway_start=compute_group_starts(gateway_area, area_count),
-            quantity_start=compute_group_starts(sensor_area[quantity_sensor], area_count),
-            breaker_start=compute_group_starts(sensor_area[breaker_sensor], area_count),
-            merge_children=merge_children,
-        ),
-        content_hash="",
-    )
+    return index_system(ordered_grid, ordered_sensors, np.sort(bus_area), np.sort(gateway_area), merge_children)
 
 
 def group_buses(grid: Grid, sensors: Sensors, home_bus: IndexArray) -> IndexArray:
@@ -133,18 +119,3 @@ def _reorder_sensors(
         gateway_id=sensors.gateway_id[gateway_order],
         gateway_flush_interval_s=sensors.gateway_flush_interval_s[gateway_order],
     )
-
-
-def _find_targets(sensors: Sensors, sensor_area: IndexArray) -> tuple[IndexArray, IndexArray, IndexArray]:
-    """Return each sensor's quantity or breaker row, and the first sensor of each quantity and of each breaker."""
-    key = (
-        (sensor_area.astype(np.int64) * len(SensorKind) + QUANTITY_KINDS[sensors.kind]) << 32
-    ) + 2 * sensors.element_index
-    key += sensors.side
-    target_index = np.empty(len(sensors), np.int32)
-    first_sensors = []
-    is_breaker = sensors.kind == SensorKind.BREAKER
-    for rows in (np.flatnonzero(~is_breaker), np.flatnonzero(is_breaker)):
-        _, first_row, target_index[rows] = np.unique(key[rows], return_index=True, return_inverse=True)
-        first_sensors.append(rows[first_row].astype(np.int32))
-    return target_index, first_sensors[0], first_sensors[1]

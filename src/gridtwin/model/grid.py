@@ -5,8 +5,10 @@ An `*_id` is the user's identifier; an `*_index` is a row number. Values named `
 
 from dataclasses import dataclass, field
 from enum import IntEnum
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array, TextArray
 
@@ -20,11 +22,30 @@ def create_undeclared_column(row_count: int = 0) -> FloatArray:
     return np.full(row_count, np.nan)
 
 
+def create_undeclared_texts() -> TextArray:
+    return np.zeros(0, "S1")
+
+
+def create_undeclared_codes() -> ByteArray:
+    return np.zeros(0, np.uint8)
+
+
+def create_undeclared_flags() -> BoolArray:
+    return np.zeros(0, np.bool_)
+
+
+def is_undeclared(column: NDArray[Any]) -> bool:
+    """Return whether an optional column has no values: numbers are NaN, and texts, codes and flags are empty or 0."""
+    return bool(np.isnan(column).all() if column.dtype.kind == "f" else not np.count_nonzero(column))
+
+
 def expand_undeclared_column(table: object, name: str, row_count: int) -> None:
     """Give the optional column `name` of the frozen `table` its `row_count` if it has no values."""
     column = getattr(table, name)
-    if len(column) != row_count and np.isnan(column).all():
-        object.__setattr__(table, name, create_undeclared_column(row_count))
+    if len(column) != row_count and is_undeclared(column):
+        is_number = column.dtype.kind == "f"
+        column = create_undeclared_column(row_count) if is_number else np.zeros(row_count, column.dtype)
+        object.__setattr__(table, name, column)
 
 
 class BranchKind(IntEnum):
@@ -34,8 +55,21 @@ class BranchKind(IntEnum):
     """A zero-impedance connection inside one substation; its resistance and reactance are 0."""
 
 
+class SwitchKind(IntEnum):
+    """A switch is a coupler of a node-breaker model, which `gridtwin.topology` may eliminate before the estimate."""
+
+    NONE = 0
+    SWITCH = 1
+    """The file does not state its kind."""
+    BREAKER = 2
+    DISCONNECTOR = 3
+    LOAD_BREAK_SWITCH = 4
+
+
 @dataclass(frozen=True)
 class Buses:
+    """In a node-breaker model, every connectivity node is a bus."""
+
     id: Int64Array
     name: TextArray
     substation_index: IndexArray
@@ -55,6 +89,11 @@ class Buses:
     """The angle stored in the model file. The estimator uses it only as the reference at a slack bus."""
     min_voltage_pu: FloatArray
     max_voltage_pu: FloatArray
+    source_id: TextArray = field(default_factory=create_undeclared_texts)
+    """The identifier in a file whose identifiers are texts."""
+
+    def __post_init__(self) -> None:
+        expand_undeclared_column(self, "source_id", len(self))
 
     def __len__(self) -> int:
         return len(self.id)
@@ -90,10 +129,13 @@ class Branches:
     """Where the rating is a current: the voltage at which `rating_mva` equals it. NaN where the rating is a power."""
     to_rating_voltage_pu: FloatArray = field(default_factory=create_undeclared_column)
     """The to end's `rating_voltage_pu` where the ends' rated currents differ, else NaN. An end with 0 has no limit."""
+    switch_kind: ByteArray = field(default_factory=create_undeclared_codes)
+    """A SwitchKind. The model's status of a switch is its normal position."""
+    source_id: TextArray = field(default_factory=create_undeclared_texts)
 
     def __post_init__(self) -> None:
-        expand_undeclared_column(self, "rating_voltage_pu", len(self))
-        expand_undeclared_column(self, "to_rating_voltage_pu", len(self))
+        for name in ("rating_voltage_pu", "to_rating_voltage_pu", "switch_kind", "source_id"):
+            expand_undeclared_column(self, name, len(self))
 
     def __len__(self) -> int:
         return len(self.id)
@@ -118,11 +160,11 @@ class Generators:
     """1 for a constant current, 2 for a constant impedance, and NaN for a constant power."""
     rating_mw: FloatArray = field(default_factory=create_undeclared_column)
     """The highest output of a unit that is not dispatched, and so has no reserve. NaN where that is `max_p_mw`."""
+    source_id: TextArray = field(default_factory=create_undeclared_texts)
 
     def __post_init__(self) -> None:
-        expand_undeclared_column(self, "dc_line_number", len(self))
-        expand_undeclared_column(self, "voltage_exponent", len(self))
-        expand_undeclared_column(self, "rating_mw", len(self))
+        for name in ("dc_line_number", "voltage_exponent", "rating_mw", "source_id"):
+            expand_undeclared_column(self, name, len(self))
 
     def __len__(self) -> int:
         return len(self.id)

@@ -6,7 +6,7 @@ from enum import IntEnum, IntFlag
 import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array, TextArray
-from gridtwin.model.grid import create_undeclared_column, expand_undeclared_column
+from gridtwin.model.grid import create_undeclared_column, create_undeclared_flags, expand_undeclared_column
 from gridtwin.model.tables import IS_NOT_INDEXED_BY_ROW
 
 MAX_READING_AGE_US = 5_000_000
@@ -126,9 +126,11 @@ class Sensors:
         default_factory=create_undeclared_column, metadata={IS_NOT_INDEXED_BY_ROW: True}
     )
     """Shape (gateway_count,)."""
+    is_manual: BoolArray = field(default_factory=create_undeclared_flags)
+    """A breaker point without a device. It takes crew reports; without one, the model's status is assumed."""
 
     def __post_init__(self) -> None:
-        row_counts = {"scan_period_s": len(self), "deadband": len(self)}
+        row_counts = {"scan_period_s": len(self), "deadband": len(self), "is_manual": len(self)}
         for name, row_count in (row_counts | {"gateway_flush_interval_s": len(self.gateway_id)}).items():
             expand_undeclared_column(self, name, row_count)
 

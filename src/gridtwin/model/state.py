@@ -39,6 +39,8 @@ class Reason(IntEnum):
     CONTRADICTED = 13
     OVERRIDE = 14
     REPORTED_DEAD = 15
+    ASSUMED = 16
+    """A switch has neither a sensor nor a crew report, and the estimate assumes its normal position."""
 
 
 class ValueFlag(IntFlag):

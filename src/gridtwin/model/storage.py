@@ -1,8 +1,8 @@
 """The system directory: `system.json` describes the arrays that `<content hash>.bin` holds, 64-byte aligned.
 
 The content hash is a SHA-256 prefix over the description and the array file. A save writes the array file first and
-then replaces `system.json` atomically, so a reader sees the old system or the new one. An optional column that is all
-NaN, or an optional table that is empty, is not stored, so that adding one to the format changes no content hash.
+then replaces `system.json` atomically, so a reader sees the old system or the new one. An optional column without
+values, or an optional table that is empty, is not stored, so that adding one to the format changes no content hash.
 """
 
 import hashlib
@@ -22,6 +22,7 @@ from numpy.typing import NDArray
 
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.files import read_file, write_file
+from gridtwin.model.grid import is_undeclared
 from gridtwin.model.system import System
 
 FORMAT_VERSION = 1
@@ -134,7 +135,7 @@ def _iterate_arrays(value: Any, prefix: str) -> Iterator[tuple[str, NDArray[Any]
             if field.default_factory is not MISSING and len(cast(Sized, member)) == 0:
                 continue
             yield from _iterate_arrays(member, f"{prefix}{field.name}.")
-        elif isinstance(member, np.ndarray) and (field.default_factory is MISSING or not np.isnan(member).all()):
+        elif isinstance(member, np.ndarray) and (field.default_factory is MISSING or not is_undeclared(member)):
             yield prefix + field.name, member
 
 

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray, Int64Array
 from gridtwin.errors import InvalidInputError
-from gridtwin.model.grid import BranchKind, Grid
+from gridtwin.model.grid import BranchKind, Grid, SwitchKind
 from gridtwin.model.sensors import (
     ELEMENT_TYPES,
     HAS_SIDE,
@@ -82,6 +82,7 @@ def validate_grid(grid: Grid) -> None:
         (~is_coupler | (impedance == 0), "impedance_pu", impedance, "0 for a coupler"),
         (~is_coupler | (branches.ratio == 1), "ratio", branches.ratio, "1 for a coupler"),
         (~is_coupler | (branches.shift_deg == 0), "shift_deg", branches.shift_deg, "0 for a coupler"),
+        (branches.switch_kind <= max(SwitchKind) * is_coupler, "switch_kind", branches.switch_kind, "a coupler's kind"),
         (~is_coupler | is_in_one_substation, "to_bus", buses.id[to_bus], "a bus in the coupler's substation"),
     ):
         require_rows(is_valid, "branch", branches.id, field, values, expected)
@@ -233,3 +234,5 @@ def _validate_declarations(sensors: Sensors) -> None:
         require_rows(~((values < 0) | (values > limit)), element, ids, field, values, f"0 to {limit:g}, or no value")
     is_valid = ~IS_DISCRETE[sensors.kind] | ~(sensors.deadband > 0)
     require_rows(is_valid, "sensor", sensors.id, "deadband", sensors.deadband, "no value for a breaker or a setting")
+    is_valid = ~sensors.is_manual | (sensors.kind == SensorKind.BREAKER)
+    require_rows(is_valid, "sensor", sensors.id, "is_manual", sensors.is_manual, "manual only for a breaker")

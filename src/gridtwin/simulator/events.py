@@ -13,6 +13,7 @@ from gridtwin.model.system import System
 from gridtwin.simulator.grid_changes import plan_grid_changes
 from gridtwin.simulator.sampling import create_generator, order_candidates
 from gridtwin.simulator.scenario import GridEventSpec, RegionEventSpec, Scenario
+from gridtwin.simulator.substations import BayFinder
 from gridtwin.simulator.tables import (
     GRID_CHANGE_DTYPE,
     LIVE_START_US,
@@ -98,8 +99,9 @@ def get_closed_ends(grid: Grid, trips: RecordArray, row: int) -> BoolArray:
     """Return, with shape (branch_count, 2), which branch ends are closed in `row`."""
     is_closed = np.stack([grid.branches.is_from_closed, grid.branches.is_to_closed], axis=1)
     active = trips[find_active(trips, row)]
-    np.logical_and.at(is_closed, active["branch_index"], ~active["is_opened"])
-    return is_closed
+    is_operated = np.zeros_like(is_closed)
+    np.logical_or.at(is_operated, active["branch_index"], active["is_opened"])
+    return np.asarray(is_closed ^ is_operated)
 
 
 def find_islands(grid: Grid, is_closed: BoolArray) -> tuple[int, IndexArray]:
@@ -132,12 +134,34 @@ class EventPlanner:
         self._has_breaker[system.breakers.branch_index, system.breakers.side] = True
         self._is_in_service = grid.branches.is_from_closed & grid.branches.is_to_closed
         self._is_coupler = grid.branches.kind == BranchKind.COUPLER
+        self._bays = BayFinder(grid) if grid.branches.switch_kind.any() else None
+        if self._bays is not None:
+            self._has_breaker[grid.branches.switch_kind == 0] = True
+
+    def _create_trips(
+        self, branch: int, is_opened: BoolArray, period: tuple[int, int], event_index: int
+    ) -> RecordArray:
+        """In a node-breaker grid, the breakers of a branch's bays operate instead of its ends."""
+        branches = self._grid.branches
+        if self._bays is None or branches.switch_kind[branch]:
+            return np.array([(branch, is_opened, *period, False, event_index)], TRIP_DTYPE)
+        is_one_end = event_index >= 0 and self._scenario.grid_events[event_index].telemetry != "stuck_at_both_ends"
+        nodes = np.array([branches.from_bus_index[branch], branches.to_bus_index[branch]])[is_opened]
+        rows = [
+            (breaker, self._has_breaker[breaker], *period, False, -1 if index and is_one_end else event_index)
+            for index, node in enumerate(nodes.tolist())
+            for breaker in self._bays.list_breakers(node)
+        ]
+        return np.array(rows, TRIP_DTYPE)
 
     def plan_events(self, is_region_usable: RegionTest) -> EventPlan:
         regions: list[Region] = []
         for spec in self._scenario.region_events:
             regions.append(self._plan_region(spec, regions, is_region_usable))
         is_operable = self._is_in_service & self._has_breaker.any(axis=1)
+        if self._bays is not None:
+            is_operable &= self._grid.branches.switch_kind == 0
+            is_operable[self._bays.list_bus_couplers()] = True
         for region in regions:
             self._plan_unreported_trips(region, is_operable & ~self._is_coupler)
         grid_changes = np.zeros(0, GRID_CHANGE_DTYPE)
@@ -150,6 +174,7 @@ class EventPlanner:
                 added = plan_grid_changes(self._system, event, rows, grid_changes, self._seed, self._random)
                 grid_changes = np.concatenate([grid_changes, added])
         self._plan_random_trips(is_operable)
+        self._plan_transfers()
         return EventPlan(self.flow_times_us, regions, self._trips, self._plan_load_changes(), grid_changes)
 
     def _plan_region(self, spec: RegionEventSpec, others: list[Region], is_usable: RegionTest) -> Region:
@@ -171,10 +196,11 @@ class EventPlanner:
                 return region
             is_inside = region.contains_bus[get_end_buses(self._grid)]
             boundary = np.flatnonzero((is_inside[:, 0] != is_inside[:, 1]) & self._is_in_service)
-            trips = np.zeros(len(boundary), TRIP_DTYPE)
-            trips["branch_index"], trips["is_opened"] = boundary, self._has_breaker[boundary]
-            trips["start_row"], trips["end_row"], trips["is_boundary"] = start_row, end_row, True
-            trips["event_index"] = -1
+            parts = [
+                self._create_trips(row, self._has_breaker[row], (start_row, end_row), -1) for row in boundary.tolist()
+            ]
+            trips = np.concatenate([self._trips[:0], *parts])
+            trips["is_boundary"] = True
             is_disjoint = not any(
                 other.spec.kind != "gateway_outage" and (other.contains_bus & region.contains_bus).any()
                 for other in others
@@ -219,6 +245,18 @@ class EventPlanner:
                 is_split = len(couplers) and self._random.random() < spec.bus_split_fraction
                 self._add_random_trip(couplers if is_split else branches, periods)
 
+    def _plan_transfers(self) -> None:
+        """A bay's second disconnector closes, and its first opens one power flow later. They return in reverse."""
+        rate = self._scenario.events.busbar_transfers_per_s
+        pairs = self._bays.list_transfers() if self._bays is not None and rate else []
+        for row, count in enumerate(self._count_starts(rate) if pairs else []):
+            for index in self._random.integers(len(pairs), size=count):
+                end_row = self._draw_end_row(row) + 2
+                if not np.isin(self._trips["branch_index"], pairs[index]).any():
+                    for switch, period in zip(pairs[index], ((row, end_row + 1), (row + 1, end_row)), strict=True):
+                        trips = self._create_trips(switch, self._has_breaker[switch], period, -1)
+                        self._trips = np.concatenate([self._trips, trips])
+
     def _add_random_trip(self, candidates: Int64Array, periods: list[tuple[int, int]]) -> None:
         if len(candidates):
             splits = None if self._scenario.events.trips_radial_branches else False
@@ -238,17 +276,20 @@ class EventPlanner:
         is_closed = get_closed_ends(self._grid, concurrent, 0)
         component_count = find_islands(self._grid, is_closed)[0]
         for branch in branches:
-            if not is_closed[branch].all():
+            operated = self._create_trips(branch, self._has_breaker[branch], (0, 1), -1)["branch_index"]
+            if not is_closed[operated].all():
                 continue
-            is_closed[branch] = False
-            if splits is None or splits == (find_islands(self._grid, is_closed)[0] > component_count):
+            is_closed[operated] = False
+            # The line between two open bays is a component of its own.
+            limit = component_count + (branch not in operated)
+            if splits is None or splits == (find_islands(self._grid, is_closed)[0] > limit):
                 is_opened = self._has_breaker[branch].copy()
                 if is_opened.all() and self._random.random() < spec.one_end_fraction:
                     is_opened[self._random.integers(2)] = False
-                trips = np.array([(branch, is_opened, *period, False, event_index) for period in periods], TRIP_DTYPE)
-                self._trips = np.concatenate([self._trips, trips])
+                parts = [self._create_trips(branch, is_opened, period, event_index) for period in periods]
+                self._trips = np.concatenate([self._trips, *parts])
                 return True
-            is_closed[branch] = True
+            is_closed[operated] = True
         return False
 
     def _plan_load_changes(self) -> RecordArray:

@@ -16,7 +16,7 @@ _PACKAGE = Path(__file__).parent.parent
 _SYSTEM_SOURCES = (
     "simulator/synthetic*.py",
     "simulator/placement.py",
-    *(f"simulator/{name}.py" for name in ("grid_changes", "sampling", "setting_sensors", "timing")),
+    *(f"simulator/{name}.py" for name in ("grid_changes", "sampling", "setting_sensors", "substations", "timing")),
     "model/importers/*.py",
     *(f"model/{name}.py" for name in ("assembly", "graph", "layout", "partitioning", "power_flow", "storage")),
 )
@@ -52,7 +52,7 @@ def _get_system_directory(scenario: Scenario, seed: int) -> Path:
     grid_seed = seed if spec.seed is None else spec.seed
     files = _list_sources(_SYSTEM_SOURCES) + ([find_model_path(spec.model)] if spec.model else [])
     parameters: list[object] = [grid_seed, spec.bus_count, spec.sensor_count, spec.gateway_count, spec.area_count]
-    parameters += [spec.unmetered_fraction, spec.setting_sensor_fraction, spec.noise]
+    parameters += [spec.unmetered_fraction, spec.setting_sensor_fraction, spec.noise, spec.substations]
     parameters += [scenario.timing, scenario.traffic.flush_interval_ms]
     name = f"system-{compute_cache_key(parameters, files)}"
     return get_or_build_entry(name, lambda directory: save_system(_build_system(scenario, grid_seed), directory))
@@ -76,6 +76,7 @@ def instrument_grid(scenario: Scenario, grid: Grid, seed: int) -> System:
     from gridtwin.model.power_flow import solve_power_flow
     from gridtwin.simulator.placement import create_sensors
     from gridtwin.simulator.setting_sensors import add_setting_sensors
+    from gridtwin.simulator.substations import add_substations
     from gridtwin.simulator.timing import declare_timing
 
     spec = scenario.grid
@@ -87,6 +88,8 @@ def instrument_grid(scenario: Scenario, grid: Grid, seed: int) -> System:
     )
     if spec.setting_sensor_fraction:
         grid, sensors = add_setting_sensors(grid, sensors, spec.setting_sensor_fraction, seed)
+    if spec.substations != "none":
+        grid, sensors = add_substations(grid, sensors, seed, None if spec.substations == "mixed" else spec.substations)
     sensors = declare_timing(sensors, scenario.timing, scenario.traffic.flush_interval_ms, seed)
     return build_system(grid, sensors, spec.area_count)
 

@@ -60,7 +60,8 @@ TRIP_DTYPE = np.dtype(
         ("event_index", "<i4"),  # In `Scenario.grid_events`; -1 for any other trip.
     ]
 )
-"""A boundary trip disconnects an island or a blackout; the others are at random branches."""
+"""A boundary trip disconnects an island or a blackout; the others are at random branches. A switch that is
+normally open closes instead."""
 LOAD_CHANGE_DTYPE = np.dtype([("bus_index", "<i4"), ("change_mw", "<f8"), ("start_row", "<i4"), ("end_row", "<i4")])
 
 

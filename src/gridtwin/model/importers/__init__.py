@@ -5,6 +5,7 @@ import math
 import os
 from dataclasses import fields, replace
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
@@ -15,6 +16,7 @@ from gridtwin.model.importers.matpower import parse_matpower
 from gridtwin.model.importers.measurements import Model
 from gridtwin.model.importers.pandapower import parse_pandapower
 from gridtwin.model.importers.power_grid_model import parse_power_grid_model
+from gridtwin.model.importers.switches import mark_switches
 from gridtwin.model.sensors import Readings, Sensors
 from gridtwin.model.settings import TAP_PARAMETERS
 from gridtwin.model.storage import MANIFEST_NAME, load_system
@@ -45,7 +47,7 @@ def read_model(path: Path, frequency_hz: float | None = None) -> Model:
             text = decode_text(content)
             is_json = path.suffix.lower() == ".json" or text.lstrip().startswith("{")
             model = _parse_json(text, frequency_hz) if is_json else Model(parse_matpower(text))
-        model = _repair_unused_branches(replace(model, grid=_open_self_loops(model.grid)))
+        model = _repair_unused_branches(replace(model, grid=mark_switches(_open_self_loops(model.grid))))
         validate_grid(model.grid)
         if model.sensors is not None:
             validate_sensors(model.grid, model.sensors)
@@ -80,7 +82,8 @@ def _open_self_loops(grid: Grid) -> Grid:
     zero, is_true = np.zeros(len(loops)), np.ones(len(loops), np.bool_)
     unloaded = dict.fromkeys(("shunt_conductance_pu", "shunt_susceptance_pu", "load_p_mw", "load_q_mvar"), zero)
     ends = select_rows(buses, bus, id=ids, name=names, is_zero_injection=is_true, is_slack=~is_true, **unloaded)
-    ideal = dict.fromkeys(TAP_PARAMETERS, zero) | {"ratio": zero + 1, "rating_mva": zero + np.nan}
+    ends = replace(ends, source_id=np.zeros(len(loops), "S1"))
+    ideal: dict[str, Any] = dict.fromkeys(TAP_PARAMETERS, zero) | {"ratio": zero + 1, "rating_mva": zero + np.nan}
     kind = np.full(len(loops), BranchKind.COUPLER, np.uint8)
     couplers = Branches(ids, names, kind, bus, new_bus, is_from_closed=is_true, is_to_closed=is_true, **ideal)
     to_bus_index = branches.to_bus_index.copy()

@@ -4,10 +4,54 @@ from collections.abc import Sequence
 from dataclasses import replace
 
 import numpy as np
+from scipy.sparse.csgraph import dijkstra
 
 from gridtwin.arrays import BoolArray
-from gridtwin.model.grid import BranchKind, Grid
+from gridtwin.model.graph import build_adjacency
+from gridtwin.model.grid import BranchKind, Grid, SwitchKind, get_end_buses
 from gridtwin.model.sensors import SensorKind, Sensors
+from gridtwin.model.tables import concatenate_tables, join_text
+from gridtwin.model.validation import find_home_buses
+
+MIN_SWITCH_COUNT = 100
+"""With fewer couplers, their elimination saves little, and the estimator gives their flows exact sigmas."""
+
+
+def mark_switches(grid: Grid) -> Grid:
+    """Make every coupler a switch if the file has no kinds, and is a node-breaker model: most branches are couplers."""
+    branches = grid.branches
+    is_coupler = branches.kind == BranchKind.COUPLER
+    if branches.switch_kind.any() or is_coupler.sum() < max(MIN_SWITCH_COUNT, len(branches) / 2):
+        return grid
+    return replace(grid, branches=replace(branches, switch_kind=is_coupler * np.uint8(SwitchKind.SWITCH)))
+
+
+def add_manual_points(grid: Grid, sensors: Sensors) -> Sensors:
+    """Add a manual point for each switch without a status sensor, on the nearest gateway of its island."""
+    branches, substation = grid.branches, grid.buses.substation_index
+    rows = np.flatnonzero((branches.switch_kind > 0) & ~_find_status_ends(grid, sensors).any(axis=0))
+    if len(rows) == 0 or len(sensors) == 0:
+        return sensors
+    gateway = np.full(len(grid.substations), -1, np.int32)
+    home_bus = find_home_buses(grid, sensors.kind, sensors.element_index, sensors.side)
+    gateway[substation[home_bus[::-1]]] = sensors.gateway_index[::-1]
+    graph, sources = build_adjacency(len(gateway), *substation[get_end_buses(grid)].T), np.flatnonzero(gateway >= 0)
+    nearest = dijkstra(graph, indices=sources, unweighted=True, min_only=True, return_predecessors=True)[2]
+    nearest = nearest[substation[branches.from_bus_index[rows]]]
+    rows, count = rows[nearest >= 0], int((nearest >= 0).sum())
+    source_id = branches.source_id[rows]
+    points = Sensors(
+        id=join_text(np.where(source_id == b"", join_text(b"switch-", branches.id[rows]), source_id)),
+        gateway_index=gateway[nearest[nearest >= 0]],
+        kind=np.full(count, SensorKind.BREAKER, np.uint8),
+        element_index=rows.astype(np.int32),
+        side=np.zeros(count, np.uint8),
+        sigma=np.full(count, np.nan),
+        is_on_change=np.zeros(count, np.bool_),
+        gateway_id=sensors.gateway_id[:0],
+        is_manual=np.ones(count, np.bool_),
+    )
+    return concatenate_tables([sensors, points])
 
 
 def _find_status_ends(grid: Grid, sensors: Sensors) -> BoolArray:

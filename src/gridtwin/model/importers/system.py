@@ -10,7 +10,11 @@ from gridtwin.model.assembly import build_system, choose_area_count
 from gridtwin.model.grid import Grid
 from gridtwin.model.importers import read_model
 from gridtwin.model.importers.measurements import Model
-from gridtwin.model.importers.switches import describe_ineffective_breakers, open_switches_at_their_sensors
+from gridtwin.model.importers.switches import (
+    add_manual_points,
+    describe_ineffective_breakers,
+    open_switches_at_their_sensors,
+)
 from gridtwin.model.sensors import ELEMENT_TYPES, ElementType, Sensors
 from gridtwin.model.storage import load_system
 from gridtwin.model.system import System
@@ -41,8 +45,9 @@ def read_model_with_sensors(model_path: Path, sensors_path: Path | None, frequen
                 f"{model_path}: {incomplete_branches[min(branch_ids)]}; expected one, because the branch's sensors "
                 "can show it in service"
             )
-    grid = open_switches_at_their_sensors(model.grid, model.sensors, switch_ids)
-    return replace(model, grid=grid, notes=model.notes + describe_ineffective_breakers(grid, model.sensors))
+    sensors = add_manual_points(model.grid, model.sensors)
+    grid = open_switches_at_their_sensors(model.grid, sensors, switch_ids)
+    return replace(model, grid=grid, sensors=sensors, notes=model.notes + describe_ineffective_breakers(grid, sensors))
 
 
 def import_system(

@@ -94,8 +94,9 @@ def _convert_sensors(table: CsvTable, grid: Grid) -> Sensors:
         table.require(is_found, "element_id", f"the ID of a {element_type.name.lower()} in the model")
     sigma = np.select([is_breaker, IS_DISCRETE[kind]], [np.nan, SETTING_SIGMA], table.get_numbers("sigma"))
     table.require(is_breaker | (sigma > 0), "sigma", "a positive number")
-    reporting = table.get_choices("reporting", {"": 0, "periodic": 0, "on_change": 1}.get)
-    table.require(reporting >= 0, "reporting", "periodic or on_change")
+    reporting = table.get_choices("reporting", {"": 0, "periodic": 0, "on_change": 1, "manual": 2}.get)
+    table.require(reporting >= 0, "reporting", "periodic, on_change or manual")
+    table.require(is_breaker | (reporting != 2), "reporting", "manual only for a breaker")
     gateway_id, gateway_index = table.get_categories("gateway_id")
     return Sensors(
         id=table.get_texts("sensor_id"),
@@ -109,6 +110,7 @@ def _convert_sensors(table: CsvTable, grid: Grid) -> Sensors:
         scan_period_s=table.get_optional_numbers("scan_period_s", is_small=True),
         deadband=table.get_optional_numbers("deadband", is_small=kind <= SensorKind.ANGLE_DEG),
         gateway_flush_interval_s=_get_flush_intervals(table, gateway_index, len(gateway_id)),
+        is_manual=reporting == 2,
     )
 
 

@@ -1,0 +1,53 @@
+"""Derives the quantities, breakers and partition of ordered tables."""
+
+import numpy as np
+
+from gridtwin.arrays import IndexArray
+from gridtwin.model.grid import Grid
+from gridtwin.model.sensors import QUANTITY_KINDS, SensorKind, Sensors
+from gridtwin.model.system import Breakers, Partition, Quantities, System
+from gridtwin.model.tables import compute_group_starts
+
+
+def index_system(
+    grid: Grid, sensors: Sensors, bus_area: IndexArray, gateway_area: IndexArray, merge_children: IndexArray
+) -> System:
+    """Return the system, without its hash, of tables that are already in the order that `System` documents."""
+    area_count, branches = len(merge_children) + 1, grid.branches
+    sensor_area = gateway_area[sensors.gateway_index]
+    target_index, quantity_sensor, breaker_sensor = _find_targets(sensors, sensor_area)
+    kind, element_index, side = sensors.kind, sensors.element_index, sensors.side
+    return System(
+        grid=grid,
+        sensors=sensors,
+        gateway_sensor_start=compute_group_starts(sensors.gateway_index, len(gateway_area)),
+        sensor_target_index=target_index,
+        quantities=Quantities(
+            QUANTITY_KINDS[kind[quantity_sensor]], element_index[quantity_sensor], side[quantity_sensor]
+        ),
+        breakers=Breakers(element_index[breaker_sensor], side[breaker_sensor], breaker_sensor),
+        partition=Partition(
+            bus_start=compute_group_starts(bus_area, area_count),
+            branch_start=compute_group_starts(bus_area[branches.from_bus_index], area_count),
+            gateway_start=compute_group_starts(gateway_area, area_count),
+            quantity_start=compute_group_starts(sensor_area[quantity_sensor], area_count),
+            breaker_start=compute_group_starts(sensor_area[breaker_sensor], area_count),
+            merge_children=merge_children,
+        ),
+        content_hash="",
+    )
+
+
+def _find_targets(sensors: Sensors, sensor_area: IndexArray) -> tuple[IndexArray, IndexArray, IndexArray]:
+    """Return each sensor's quantity or breaker row, and the first sensor of each quantity and of each breaker."""
+    key = (
+        (sensor_area.astype(np.int64) * len(SensorKind) + QUANTITY_KINDS[sensors.kind]) << 32
+    ) + 2 * sensors.element_index
+    key += sensors.side
+    target_index = np.empty(len(sensors), np.int32)
+    first_sensors = []
+    is_breaker = sensors.kind == SensorKind.BREAKER
+    for rows in (np.flatnonzero(~is_breaker), np.flatnonzero(is_breaker)):
+        _, first_row, target_index[rows] = np.unique(key[rows], return_index=True, return_inverse=True)
+        first_sensors.append(rows[first_row].astype(np.int32))
+    return target_index, first_sensors[0], first_sensors[1]

@@ -1,0 +1,323 @@
+"""An estimator for a node-breaker system: the topology processor around the estimator of the reduced system."""
+
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from functools import partial
+from typing import NamedTuple, TypeAlias
+
+import msgspec
+import numpy as np
+
+from gridtwin.arrays import BoolArray, IndexArray
+from gridtwin.estimation.boundary.exchange import Exchange, create_tag, gather_all
+from gridtwin.estimation.estimator import Estimator
+from gridtwin.model.frame import Frame
+from gridtwin.model.state import State
+from gridtwin.model.system import System, list_area_rows
+from gridtwin.topology.agreement import GroupSet, Proposal, decide_expansion
+from gridtwin.topology.groups import SwitchGroups, has_topology
+from gridtwin.topology.layout import Need
+from gridtwin.topology.reduction import Reduction
+
+SUSPICION_US = 1_000_000
+"""A group is expanded once it has been suspect for this long. A search explains most conflicts sooner."""
+SETTLING_US = 750_000
+"""A suspect group stays withheld for this long after its expansion: the time in which a search must end."""
+RETENTION_US = 60_000_000
+"""A group stays expanded for at least this long after its last need, since a switching order has several steps."""
+MAX_IMMEDIATE_BUS_COUNT = 1_000
+"""A reduced system up to this size is replaced within the attempt. A larger one is prepared beside the attempts."""
+STEPS_PER_ATTEMPT = 2
+"""Of that preparation, so that it also ends on a worker without idle time."""
+OFFLINE_PASS_COUNT = 3
+_TAG = create_tag(0xFFFF, 0)
+"""No round of the estimator has this index."""
+
+
+class _Variant(NamedTuple):
+    expanded: GroupSet
+    reduction: Reduction
+    estimator: Estimator
+
+
+class _Candidate:
+    """A variant that is being prepared in steps."""
+
+    def __init__(self, expanded: GroupSet, steps: Iterator[_Variant | None]) -> None:
+        self.expanded, self._steps = expanded, steps
+        self.variant: _Variant | None = None
+
+    def advance_preparation(self) -> bool:
+        """Do one step, and return False if none was left."""
+        if self.variant is not None:
+            return False
+        self.variant = next(self._steps)
+        return True
+
+
+class TopologyEstimator:
+    """Has the methods of `Estimator` that workers and `gridtwin estimate` call, in the rows of the whole system."""
+
+    def __init__(self, system: System, create_inner: Callable[[System], Estimator] = Estimator) -> None:
+        self.system, self._create_inner = system, create_inner
+        self._groups = groups = SwitchGroups(system)
+        self._active = self._create_variant(frozenset())
+        self._candidate: _Candidate | None = None
+        self._released: list[Iterator[None]] = []
+        self._needs = np.zeros(len(groups.groups), np.uint8)
+        """In the latest attempt."""
+        self._suspect_since_us, self._needed_at_us = np.zeros((2, len(groups.groups)), np.int64)
+        self._activated_at_us = 0
+        self._memory_mw = np.zeros(len(groups.terminals))
+        self._states: dict[int, State] = {}
+        self._checkpoints: dict[int, bytes] = {}
+        """Those that were adopted, and that no attempt has followed yet."""
+        self._preloaded: dict[int, tuple[Frame, Frame]] = {}
+        self._earlier_reports: list[tuple[int, Mapping[int, Frame]]] = []
+
+    @property
+    def expanded_groups(self) -> GroupSet:
+        return self._active.expanded
+
+    @property
+    def round_count(self) -> int:
+        return self._active.estimator.round_count
+
+    @property
+    def has_frame(self) -> BoolArray:
+        return self._active.estimator.has_frame
+
+    @property
+    def unexplained_areas(self) -> list[int]:
+        return self._active.estimator.unexplained_areas
+
+    @property
+    def has_search_backlog(self) -> bool:
+        return self._active.estimator.has_search_backlog
+
+    def prepare(self, areas: Iterable[int]) -> None:
+        self._active.estimator.prepare(areas)
+
+    def prepare_searches(self, areas: Iterable[int]) -> None:
+        self._active.estimator.prepare_searches(areas)
+
+    def adopt(self, area: int, state: State | None, checkpoint: bytes = b"") -> None:
+        self._checkpoints[area] = checkpoint
+        self._states.pop(area, None)
+        if state is not None:
+            self._states[area] = state
+            self._groups.load_injections(area, state, self._memory_mw)
+        self._hand_over(area, checkpoint)
+
+    def create_checkpoints(self, areas: Iterable[int]) -> dict[int, bytes]:
+        return self._active.estimator.create_checkpoints(areas)
+
+    def reset(self) -> None:
+        self._active.estimator.reset()
+        self._candidate = None
+        self._active.reduction.is_unsettled[:] = False
+        for table in (self._needs, self._suspect_since_us, self._needed_at_us, self._memory_mw):
+            table[:] = 0
+        for items in (self._states, self._checkpoints, self._preloaded, self._earlier_reports):
+            items.clear()
+
+    def release_areas(self) -> Iterator[None]:
+        self._discard_candidate()
+        for steps in (*self._released, self._active.estimator.release_areas()):
+            yield from steps
+
+    def list_unlocated_openings(self, area: int) -> list[int]:
+        rows = self._active.estimator.list_unlocated_openings(area)
+        return list(np.flatnonzero(np.isin(self._active.reduction.get_breaker_rows(area), rows)).tolist())
+
+    def advance_deferred_search(self) -> bool:
+        """Also prepares the next reduced system, and frees the previous one."""
+        if self._candidate is not None and self._candidate.advance_preparation():
+            return True
+        return self._active.estimator.advance_deferred_search() or self._release_step()
+
+    def record_earlier_reports(self, as_of_us: int, frames: Mapping[int, Frame]) -> None:
+        self._earlier_reports.append((as_of_us, frames))
+
+    def preload_frames(self, as_of_us: int, frames: Mapping[int, Frame]) -> None:
+        reduced = {area: self._reduce_frame(area, frame) for area, frame in frames.items()}
+        self._preloaded |= {area: (frame, reduced[area]) for area, frame in frames.items()}
+        self._active.estimator.preload_frames(as_of_us, reduced)
+
+    async def estimate(
+        self,
+        as_of_us: int,
+        frames: Mapping[int, Frame | None],
+        area_worker: IndexArray,
+        worker_index: int,
+        exchange: Exchange,
+        is_live: bool = True,
+    ) -> dict[int, State]:
+        """See `Estimator.estimate`. Unless `is_live`, one worker must have all areas."""
+        areas = np.flatnonzero(area_worker == worker_index).tolist()
+        if not areas:
+            return {}
+        own_frames = {area: frame for area in areas if (frame := frames.get(area)) is not None}
+        reduced = self._reduce_frames(own_frames)
+        solve = partial(self._solve, as_of_us, own_frames, area_worker, worker_index, exchange, is_live)
+        if not is_live:
+            expanded: GroupSet = frozenset()
+            for index in range(OFFLINE_PASS_COUNT):
+                previous, expanded = expanded, expanded | set(np.flatnonzero(self._needs).tolist())
+                if index and expanded == previous:
+                    break
+                self._states.clear()
+                self._activate_variant(expanded, [])
+                self._replay_earlier_reports()
+                states = await solve(self._reduce_frames(own_frames))
+            return states
+        active = self._active
+        await self._agree_on_variant(as_of_us, areas, own_frames, area_worker, worker_index, exchange)
+        states = await solve(reduced if self._active is active else self._reduce_frames(own_frames))
+        rows = list_area_rows(self._groups.group_start, areas)
+        since_us, is_suspect = self._suspect_since_us[rows], self._needs[rows] >= Need.SUSPECT
+        self._suspect_since_us[rows] = is_suspect * np.where(since_us > 0, since_us, as_of_us)
+        return states
+
+    async def _solve(
+        self,
+        as_of_us: int,
+        frames: Mapping[int, Frame],
+        area_worker: IndexArray,
+        worker_index: int,
+        exchange: Exchange,
+        is_live: bool,
+        reduced: Mapping[int, Frame],
+    ) -> dict[int, State]:
+        _, reduction, estimator = self._active
+        states = await estimator.estimate(as_of_us, reduced, area_worker, worker_index, exchange, is_live)
+        for area, state in states.items():
+            previous = self._states.get(area)
+            states[area] = self._states[area] = reduction.expand_state(
+                area, state, frames.get(area), as_of_us, self._needs, self._memory_mw, previous
+            )
+            self._checkpoints.pop(area, None)
+        return states
+
+    def _reduce_frame(self, area: int, frame: Frame) -> Frame:
+        return self._active.reduction.reduce_frame(area, frame, self._needs)
+
+    def _reduce_frames(self, frames: Mapping[int, Frame]) -> dict[int, Frame]:
+        preloaded, self._preloaded = self._preloaded, {}
+        return {
+            area: preloaded[area][1]
+            if area in preloaded and preloaded[area][0] is frame
+            else self._reduce_frame(area, frame)
+            for area, frame in frames.items()
+        }
+
+    def _replay_earlier_reports(self) -> None:
+        needs, (_, reduction, estimator) = self._needs.copy(), self._active
+        for time_us, frames in self._earlier_reports:
+            reduced = {area: reduction.reduce_frame(area, frame, needs) for area, frame in frames.items()}
+            estimator.record_earlier_reports(time_us, reduced)
+
+    def _list_requested_groups(self, as_of_us: int, areas: list[int], frames: Mapping[int, Frame]) -> GroupSet:
+        rows = list_area_rows(self._groups.group_start, areas)
+        since_us, is_expanded = self._suspect_since_us[rows], self._active.reduction.is_expanded[rows]
+        is_needed = (self._needs[rows] == Need.REQUIRED) | (since_us > 0) & (
+            is_expanded | (since_us + SUSPICION_US <= as_of_us)
+        )
+        if len(frames) < len(areas):
+            is_needed |= is_expanded & ~np.isin(self._groups.group_area[rows], list(frames))
+        self._needed_at_us[rows[is_needed]] = as_of_us
+        # An area that has come from another worker has no time of need here.
+        self._needed_at_us[rows[is_expanded & (self._needed_at_us[rows] == 0)]] = as_of_us
+        is_retained = is_expanded & (as_of_us < self._needed_at_us[rows] + RETENTION_US)
+        return frozenset(rows[is_needed | is_retained].tolist())
+
+    async def _agree_on_variant(
+        self,
+        as_of_us: int,
+        areas: list[int],
+        frames: Mapping[int, Frame],
+        area_worker: IndexArray,
+        worker_index: int,
+        exchange: Exchange,
+    ) -> None:
+        candidate, requested = self._candidate, self._list_requested_groups(as_of_us, areas, frames)
+        proposal = Proposal(self._active.expanded, requested)
+        if candidate is not None:
+            for _ in range(STEPS_PER_ATTEMPT):
+                candidate.advance_preparation()
+            proposal = Proposal(self._active.expanded, requested, candidate.expanded, candidate.variant is not None)
+        workers = np.unique(area_worker).tolist()
+        payloads, _ = await gather_all(exchange, workers, worker_index, _TAG, msgspec.msgpack.encode(proposal), {})
+        proposals = [msgspec.msgpack.decode(payloads[worker], type=Proposal) for worker in workers]
+        decision = decide_expansion(proposals, len(self._groups.sections) <= MAX_IMMEDIATE_BUS_COUNT)
+        if decision.active != self._active.expanded:
+            was_expanded = self._active.reduction.is_expanded
+            self._activate_variant(decision.active, areas)
+            is_suspect = (self._suspect_since_us > 0) & (self._suspect_since_us + SUSPICION_US <= as_of_us)
+            self._active.reduction.is_unsettled[:], self._activated_at_us = is_suspect & ~was_expanded, as_of_us
+        elif as_of_us >= self._activated_at_us + SETTLING_US:
+            self._active.reduction.is_unsettled[:] = False
+        if self._candidate is None or self._candidate.expanded != decision.candidate:
+            self._discard_candidate()
+            if decision.candidate is not None:
+                self._candidate = _Candidate(decision.candidate, self._prepare_variant(decision.candidate, areas))
+
+    def _create_reduction(self, expanded: GroupSet) -> Reduction:
+        is_expanded = np.zeros(len(self._groups.groups), np.bool_)
+        is_expanded[list(expanded)] = True
+        return Reduction(self._groups, is_expanded)
+
+    def _create_variant(self, expanded: GroupSet) -> _Variant:
+        reduction = self._create_reduction(expanded)
+        return _Variant(expanded, reduction, self._create_inner(reduction.system))
+
+    def _prepare_variant(self, expanded: GroupSet, areas: list[int]) -> Iterator[_Variant | None]:
+        reduction = self._create_reduction(expanded)
+        yield None
+        estimator = self._create_inner(reduction.system)
+        for area in areas:
+            yield None
+            estimator.prepare([area])
+        yield _Variant(expanded, reduction, estimator)
+
+    def _activate_variant(self, expanded: GroupSet, areas: list[int]) -> None:
+        """Use the variant with `expanded` from now on, and continue `areas` in it."""
+        previous, candidate = self._active, self._candidate
+        if expanded == previous.expanded:
+            return
+        checkpoints = previous.estimator.create_checkpoints(self._states.keys() & areas - self._checkpoints.keys())
+        self._checkpoints |= checkpoints
+        if candidate is not None and candidate.variant is not None and candidate.expanded == expanded:
+            self._active, self._candidate = candidate.variant, None
+        else:
+            self._active = self._create_variant(expanded)
+        self._released.append(previous.estimator.release_areas())
+        self._preloaded = {}
+        self._needed_at_us[~self._active.reduction.is_expanded] = 0
+        # The other areas are adopted again if they return.
+        self._states = {area: self._states[area] for area in self._states.keys() & areas}
+        for area in self._checkpoints.keys() & areas:
+            self._hand_over(area, self._checkpoints[area])
+
+    def _hand_over(self, area: int, checkpoint: bytes) -> None:
+        _, reduction, estimator = self._active
+        state = self._states.get(area)
+        estimator.adopt(area, None if state is None else reduction.contract_state(area, state), checkpoint)
+
+    def _discard_candidate(self) -> None:
+        if self._candidate is not None and self._candidate.variant is not None:
+            self._released.append(self._candidate.variant.estimator.release_areas())
+        self._candidate = None
+
+    def _release_step(self) -> bool:
+        if self._released and next(self._released[0], False) is False:
+            del self._released[0]
+        return bool(self._released)
+
+
+AnyEstimator: TypeAlias = Estimator | TopologyEstimator
+
+
+def create_estimator(system: System, *, rejects_bad_data: bool = True) -> AnyEstimator:
+    """Return the estimator that `system` needs."""
+    create_inner = partial(Estimator, rejects_bad_data=rejects_bad_data)
+    return TopologyEstimator(system, create_inner) if has_topology(system) else create_inner(system)

@@ -1,0 +1,161 @@
+"""The flows through the switches of a compact group, by Kirchhoff's current law."""
+
+import math
+
+from gridtwin.arrays import RecordArray
+from gridtwin.estimation.compilation import compile_helper, compile_inline
+from gridtwin.topology.cells import (
+    BREAKER_OPEN,
+    DE_ENERGIZED,
+    DETERMINED,
+    NO_RATING,
+    TOPOLOGY_UNKNOWN,
+    UNOBSERVABLE,
+    write_unknown,
+    write_value,
+)
+from gridtwin.topology.connectivity import find_far_side
+from gridtwin.topology.layout import (
+    CLOSED,
+    CRITICAL_COUNT,
+    FLOW_COLUMN_COUNT,
+    OPEN,
+    P_SIGMA,
+    Q_SIGMA,
+    RESIDENT,
+    UNKNOWN,
+    UNKNOWN_COUNT,
+    Group,
+    P,
+    Q,
+    Scratch,
+)
+from gridtwin.topology.positions import CRITICAL, StateTables
+
+
+@compile_inline
+def _add_outflow(scratch: Scratch, node: int, p: RecordArray, q: RecordArray, sign: float) -> None:
+    flows = scratch.flows
+    if p["label"] == 0 or q["label"] == 0:
+        flows[node, UNKNOWN_COUNT] += 1
+        return
+    flows[node, P] += sign * p["value"]
+    flows[node, Q] += sign * q["value"]
+    # The covariances are not known here, and the sum of the sigmas bounds the sigma of the sum.
+    flows[node, P_SIGMA] += p["sigma"]
+    flows[node, Q_SIGMA] += q["sigma"]
+    flows[node, CRITICAL_COUNT] += (p["flags"] | q["flags"]) & CRITICAL
+
+
+@compile_helper
+def sum_outflows(group: Group, scratch: Scratch, reduced: StateTables, state: StateTables, tolerance_mw: float) -> None:
+    """Set each node's row of `flows` to the power that leaves the group from its subtree. It follows `write_nodes`.
+
+    A component whose powers do not balance within `tolerance_mw` is marked.
+    """
+    flows, visits = scratch.flows, scratch.visits
+    for index in range(len(group.nodes)):
+        for column in range(FLOW_COLUMN_COUNT):
+            flows[index, column] = 0.0
+        if not group.nodes[index].is_satellite:
+            bus = group.nodes[index].bus
+            _add_outflow(scratch, index, state.buses[bus, 2], state.buses[bus, 3], -1.0)
+    for terminal in group.terminals:
+        if terminal.kind == RESIDENT:
+            flows[terminal.node, UNKNOWN_COUNT] += terminal.has_shunt
+        elif terminal.branch < 0:
+            flows[terminal.node, UNKNOWN_COUNT] += 1
+        else:
+            row, column = terminal.branch, 2 * terminal.side
+            _add_outflow(scratch, terminal.node, reduced.branches[row, column], reduced.branches[row, column + 1], 1.0)
+    for index in range(len(group.switches)):
+        if scratch.positions[index] == UNKNOWN:
+            flows[group.switches[index].from_node, UNKNOWN_COUNT] += 1
+            flows[group.switches[index].to_node, UNKNOWN_COUNT] += 1
+    for number in range(len(group.nodes) - 1, 0, -1):
+        node = visits[number].visited_node
+        parent = visits[node].parent
+        if parent >= 0:
+            for column in range(FLOW_COLUMN_COUNT):
+                flows[parent, column] += flows[node, column]
+    # Around an unconfirmed operation, the estimate has flows that no closed switch carries.
+    for node in range(len(group.nodes)):
+        is_complete = visits[node].parent < 0 and flows[node, UNKNOWN_COUNT] == 0
+        visits[node].is_marked = is_complete and max(abs(flows[node, P]), abs(flows[node, Q])) > tolerance_mw
+    for index in range(len(group.terminals)):
+        terminal = group.terminals[index]
+        if terminal.kind != RESIDENT and terminal.branch >= 0 and scratch.bays[index].position == OPEN:
+            is_ended = abs(reduced.branches[terminal.branch, 2 * terminal.side].value) < tolerance_mw
+            visits[scratch.mains[terminal.section].component].is_marked |= not is_ended
+
+
+@compile_inline
+def _write_flow(
+    switch: RecordArray, state: StateTables, flow: tuple[float, float, float, float], reason: int, flags: int
+) -> None:
+    """`flow` is P and Q at the from end, and their sigmas."""
+    cells, row, (p, q, p_sigma, q_sigma) = state.branches, switch["branch"], flow
+    write_value(cells[row, 0], p, p_sigma, reason, flags)
+    write_value(cells[row, 1], q, q_sigma, reason, flags)
+    write_value(cells[row, 2], 0.0 - p, p_sigma, reason, flags)
+    write_value(cells[row, 3], 0.0 - q, q_sigma, reason, flags)
+
+
+@compile_inline
+def _write_loading(switch: RecordArray, state: StateTables, bus: int) -> None:
+    p, q, loading = (
+        state.branches[switch["branch"], 0],
+        state.branches[switch["branch"], 1],
+        state.branches[switch["branch"], 4],
+    )
+    if math.isnan(switch["rating_mva"]):
+        write_unknown(loading, NO_RATING)
+        return
+    apparent, scale = math.hypot(p.value, q.value), 100.0 / switch["rating_mva"]
+    if switch["rating_pu"] >= 0 and apparent != 0:
+        scale *= switch["rating_pu"] / state.buses[bus, 0].value
+    if math.isfinite(apparent * scale):
+        write_value(loading, apparent * scale, max(p.sigma, q.sigma) * scale, DETERMINED, p.flags)
+    else:
+        write_unknown(loading, UNOBSERVABLE)
+
+
+@compile_helper
+def write_switch_flow(group: Group, scratch: Scratch, index: int, state: StateTables) -> None:
+    """Write switch `index`'s row of `state.branches`, from the side of it that gives the smaller sigma."""
+    switch, flows, position = group.switches[index], scratch.flows, scratch.positions[index]
+    bus, reason = group.nodes[switch.from_node].bus, TOPOLOGY_UNKNOWN
+    root = scratch.visits[switch.from_node].component
+    section = scratch.visits[root].section
+    if position == OPEN:
+        _write_flow(switch, state, (0.0, 0.0, 0.0, 0.0), BREAKER_OPEN, 0)
+        reason = -1
+    elif position == CLOSED and state.buses[bus, 0].reason == DE_ENERGIZED:
+        _write_flow(switch, state, (0.0, 0.0, 0.0, 0.0), DE_ENERGIZED, 0)
+        reason = -1
+    elif position == CLOSED and not scratch.visits[root].is_marked and (section < 0 or scratch.mains[section].is_valid):
+        node, reason = find_far_side(group, scratch, index), UNOBSERVABLE
+        if node >= 0:
+            sign = 1.0 if node == switch.to_node else -1.0
+            is_far_known, is_near_known = (
+                flows[node, UNKNOWN_COUNT] == 0,
+                flows[node, UNKNOWN_COUNT] == flows[root, UNKNOWN_COUNT],
+            )
+            if is_near_known and not (is_far_known and 2 * flows[node, P_SIGMA] <= flows[root, P_SIGMA]):
+                flow = (
+                    sign * (flows[node, P] - flows[root, P]),
+                    sign * (flows[node, Q] - flows[root, Q]),
+                    max(flows[root, P_SIGMA] - flows[node, P_SIGMA], 0.0),
+                    max(flows[root, Q_SIGMA] - flows[node, Q_SIGMA], 0.0),
+                )
+                is_critical = flows[root, CRITICAL_COUNT] > flows[node, CRITICAL_COUNT]
+                _write_flow(switch, state, flow, DETERMINED, CRITICAL * is_critical)
+                reason = -1
+            elif is_far_known:
+                flow = (sign * flows[node, P], sign * flows[node, Q], flows[node, P_SIGMA], flows[node, Q_SIGMA])
+                _write_flow(switch, state, flow, DETERMINED, CRITICAL * (flows[node, CRITICAL_COUNT] > 0))
+                reason = -1
+    if reason >= 0:
+        for column in range(4):
+            write_unknown(state.branches[switch.branch, column], reason)
+    _write_loading(switch, state, bus)

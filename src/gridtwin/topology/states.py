@@ -1,0 +1,273 @@
+"""Converts an area's state between the rows of the reduced system and those of the whole one."""
+
+from gridtwin.arrays import BoolArray, ByteArray, FloatArray, RecordArray
+from gridtwin.estimation.compilation import compile_entry, compile_helper
+from gridtwin.model.frame import NO_AGE_US
+from gridtwin.model.state import Reason
+from gridtwin.topology.cells import BREAKER_OPEN, CONTRADICTED, DETERMINED, OBSERVED, write_value
+from gridtwin.topology.connectivity import (
+    FRESH,
+    NO_REPORT,
+    REQUIRED,
+    USEFUL,
+    choose_mains,
+    classify_bays,
+    get_group,
+    read_positions,
+)
+from gridtwin.topology.expanded import review_expanded_group
+from gridtwin.topology.flows import sum_outflows, write_switch_flow
+from gridtwin.topology.frames import MAX_VOLTAGE_SPREAD_PU, measure_voltage_spread
+from gridtwin.topology.layout import (
+    BRANCH_END,
+    CLOSED,
+    OPEN,
+    RESIDENT,
+    SATELLITE,
+    UNKNOWN,
+    AreaTables,
+    Group,
+    Need,
+    Scratch,
+)
+from gridtwin.topology.nodes import (
+    has_unexplained_readings,
+    invalidate_joinable_sections,
+    mark_borders,
+    validate_sections,
+    write_nodes,
+)
+from gridtwin.topology.positions import (
+    CRITICAL,
+    Readings,
+    StateTables,
+    get_evidence_age,
+    infer_positions,
+    is_significant,
+    judge_switches,
+    write_assumption,
+    write_position,
+)
+
+_OVERRIDE_REASON, _NO_EVIDENCE, _ASSUMED = int(Reason.OVERRIDE), int(Reason.NO_EVIDENCE), int(Reason.ASSUMED)
+_SUSPECT = int(Need.SUSPECT)
+IMBALANCE_RATIO = 8.0
+"""In units of MIN_POWER_PU. A published bus must balance within 0.001 per unit."""
+
+
+@compile_helper
+def _is_opening_checked(group: Group, scratch: Scratch, index: int, reduced: StateTables) -> bool:
+    """Return whether open switch `index` alone separates a terminal whose meters would show its closing."""
+    switch, visits = group.switches[index], scratch.visits
+    first, second = visits[visits[switch.from_node].component], visits[visits[switch.to_node].component]
+    near = second if first.section >= 0 else first
+    if (first.section >= 0) == (second.section >= 0) or near.terminal_count != 1:
+        return False
+    terminal = group.terminals[near.terminal]
+    return bool(terminal.kind != RESIDENT and reduced.breakers[terminal.breaker].flags & CRITICAL == 0)
+
+
+@compile_helper
+def _expand_group(
+    group: Group, scratch: Scratch, readings: Readings, reduced: StateTables, state: StateTables, memory_mw: FloatArray
+) -> int:
+    reports = readings.reports
+    unknown_count = read_positions(group, scratch, reports)
+    is_regular = classify_bays(group, scratch, unknown_count > 0) != REQUIRED
+    for index in range(len(group.sections)):
+        spread = measure_voltage_spread(group, scratch, index, readings.quantities)
+        scratch.mains[index].is_disputed = spread > MAX_VOLTAGE_SPREAD_PU
+    has_doubt = judge_switches(group, scratch, readings, reduced, memory_mw)
+    if has_doubt or unknown_count:
+        infer_positions(group, scratch)
+        choose_mains(group, scratch)
+    validate_sections(group, scratch, reduced, is_regular)
+    if has_doubt or unknown_count:
+        invalidate_joinable_sections(group, scratch)
+    mark_borders(group, scratch, reports)
+    age_us = get_evidence_age(group, reduced)
+    need = write_nodes(group, scratch, readings, reduced, state, age_us)
+    sum_outflows(group, scratch, reduced, state, IMBALANCE_RATIO * readings.min_power_mw)
+    has_report = False
+    for index in range(len(group.switches)):
+        switch, position = group.switches[index], scratch.positions[index]
+        write_switch_flow(group, scratch, index, state)
+        if position == OPEN:
+            has_flow = _is_opening_checked(group, scratch, index, reduced)
+        else:
+            has_flow = is_significant(state.branches[switch.branch, 0], readings.min_power_mw)
+            has_flow = has_flow or is_significant(state.branches[switch.branch, 1], readings.min_power_mw)
+        row = state.breakers[switch.breaker]
+        write_position(switch, reports[switch.breaker], position, scratch.verdicts[index], has_flow, age_us, row)
+        has_report |= row.label == OBSERVED or row.reason == CONTRADICTED
+    need = _SUSPECT if has_unexplained_readings(group, reduced) else need
+    # While its gateway is silent, the estimator would not know more about the group.
+    return need if has_report else min(need, USEFUL)
+
+
+@compile_entry
+def expand_state(
+    tables: AreaTables,
+    scratch: Scratch,
+    readings: Readings,
+    reduced: StateTables,
+    state: StateTables,
+    memory_mw: FloatArray,
+    is_unsettled: BoolArray,
+    needs: ByteArray,
+) -> None:
+    """Fill `state`, and raise each group's item of `needs`. `memory_mw` has an item for each of `tables.terminals`.
+
+    The switches of an expanded group that `is_unsettled` are doubted.
+    """
+    for row in range(len(state.buses)):
+        source = tables.bus_rows[row]
+        if source >= 0:
+            state.energized[row] = reduced.energized[source]
+            for column in range(4):
+                state.buses[row, column] = reduced.buses[source, column]
+    for row in range(len(state.branches)):
+        source = tables.branch_rows[row]
+        if source >= 0:
+            for column in range(5):
+                state.branches[row, column] = reduced.branches[source, column]
+                # That reason names a branch's own ends.
+                if tables.has_bay[row] and state.branches[row, column].reason == BREAKER_OPEN:
+                    state.branches[row, column].reason = DETERMINED
+    for row in range(len(state.breakers)):
+        source = tables.breaker_rows[row]
+        if source >= 0:
+            state.breakers[row] = reduced.breakers[source]
+            state.breakers[row].evidence = readings.reports[row].evidence
+            if readings.reports[row].evidence == NO_REPORT and state.breakers[row].reason == _OVERRIDE_REASON:
+                write_assumption(state.breakers[row])
+    for index in range(len(tables.groups)):
+        group, row = get_group(tables, index), tables.groups[index]
+        memory = memory_mw[row.terminal_start :]
+        if row.is_expanded:
+            need = _SUSPECT * review_expanded_group(
+                group, scratch, readings, reduced, state, memory, is_unsettled[index]
+            )
+        else:
+            need = _expand_group(group, scratch, readings, reduced, state, memory)
+        needs[index] = max(needs[index], need)
+
+
+@compile_helper
+def _read_published_positions(group: Group, scratch: Scratch, breakers: RecordArray) -> bool:
+    """Set `positions` from a state, and return whether any is unknown."""
+    has_unknown = False
+    for index in range(len(group.switches)):
+        row = breakers[group.switches[index].breaker]
+        scratch.positions[index] = group.switches[index].normal_position if row.reason == _ASSUMED else row.position
+        has_unknown |= scratch.positions[index] == UNKNOWN
+    return has_unknown
+
+
+@compile_entry
+def list_published_needs(tables: AreaTables, scratch: Scratch, state: StateTables, needs: ByteArray) -> None:
+    """Raise to REQUIRED the `needs` of the groups that `contract_state` could not describe."""
+    for index in range(len(tables.groups)):
+        group = get_group(tables, index)
+        need = classify_bays(group, scratch, _read_published_positions(group, scratch, state.breakers))
+        for switch in group.switches:
+            row = state.breakers[switch.breaker]
+            is_overruled = row.evidence == FRESH and UNKNOWN != row.position != row.last_report_position
+            need = REQUIRED if row.reason in (CONTRADICTED, _OVERRIDE_REASON) or is_overruled else need
+        needs[index] = REQUIRED if need == REQUIRED else needs[index]
+
+
+@compile_helper
+def _contract_bays(group: Group, scratch: Scratch, state: StateTables, reduced: StateTables) -> None:
+    """Each bay breaker is a copy of the switch with the oldest evidence, preferably an observed one."""
+    oldest = group.switches[0].breaker
+    for switch in group.switches:
+        row, other = state.breakers[switch.breaker], state.breakers[oldest]
+        if (row.label == OBSERVED, row.label, row.evidence_age_us) > (
+            other.label == OBSERVED,
+            other.label,
+            other.evidence_age_us,
+        ):
+            oldest = switch.breaker
+    for index in range(len(group.terminals)):
+        terminal, position = group.terminals[index], scratch.bays[index].position
+        if terminal.breaker < 0:
+            continue
+        reduced.breakers[terminal.breaker] = state.breakers[oldest]
+        row = reduced.breakers[terminal.breaker]
+        row.position, row.last_report_position, row.flags = position, position, 0
+        if position == UNKNOWN or row.label == 0:
+            row.position, row.label, row.reason, row.evidence_age_us = UNKNOWN, 0, _NO_EVIDENCE, NO_AGE_US
+        for column in range(2 if terminal.branch >= 0 and position == OPEN else 0):
+            cell = reduced.branches[terminal.branch, 2 * terminal.side + column]
+            if cell.value == 0:
+                cell.reason = BREAKER_OPEN
+
+
+@compile_helper
+def _contract_satellite(group: Group, terminal: RecordArray, state: StateTables, reduced: StateTables) -> None:
+    """Give a satellite's coupler the sum of the flows from its switches."""
+    node = group.nodes[terminal["node"]]
+    for part in range(2):
+        value = sigma = 0.0
+        for link in group.links[node.link_start : node.link_stop]:
+            switch = group.switches[link.switch]
+            cell = state.branches[switch.branch, part + 2 * (switch.from_node == terminal["node"])]
+            value, sigma = value + cell.value, sigma + cell.sigma
+        if sigma >= 0:
+            write_value(reduced.branches[terminal["branch"], part], value, sigma, DETERMINED, 0)
+            write_value(reduced.branches[terminal["branch"], part + 2], -value, sigma, DETERMINED, 0)
+
+
+@compile_helper
+def _contract_group(group: Group, scratch: Scratch, state: StateTables, reduced: StateTables) -> None:
+    visits = scratch.visits
+    classify_bays(group, scratch, _read_published_positions(group, scratch, state.breakers))
+    for index in range(len(group.nodes)):
+        node, section = group.nodes[index], visits[visits[index].component].section
+        if section < 0 or node.is_satellite:
+            continue
+        bus, is_first = group.sections[section].bus, index == visits[index].component
+        for column in range(4):
+            cell = state.buses[node.bus, column]
+            if is_first or (column < 2 and cell.label == OBSERVED) or reduced.buses[bus, column].reason == 0:
+                reduced.buses[bus, column] = cell
+        if is_first or state.energized[node.bus].label == OBSERVED or reduced.energized[bus].reason == 0:
+            reduced.energized[bus] = state.energized[node.bus]
+    for index in range(len(group.terminals)):
+        terminal = group.terminals[index]
+        if terminal.kind == SATELLITE:
+            _contract_satellite(group, terminal, state, reduced)
+        elif terminal.kind != BRANCH_END and scratch.bays[index].position in (CLOSED, UNKNOWN):
+            for column in (2, 3):
+                cell = state.buses[group.nodes[terminal.node].bus, column]
+                reduced.buses[group.sections[terminal.section].bus, column] = cell
+    _contract_bays(group, scratch, state, reduced)
+
+
+@compile_entry
+def contract_state(tables: AreaTables, scratch: Scratch, state: StateTables, reduced: StateTables) -> None:
+    """Fill `reduced`, which is unknown, from a published `state`."""
+    for row in range(len(state.buses)):
+        target = tables.bus_rows[row]
+        if target >= 0:
+            reduced.energized[target] = state.energized[row]
+            for column in range(4):
+                reduced.buses[target, column] = state.buses[row, column]
+    for row in range(len(state.branches)):
+        target = tables.branch_rows[row]
+        if target >= 0:
+            for column in range(5):
+                reduced.branches[target, column] = state.branches[row, column]
+    for row in range(len(state.breakers)):
+        target = tables.breaker_rows[row]
+        if target >= 0:
+            reduced.breakers[target] = state.breakers[row]
+    for index in range(len(tables.groups)):
+        group = get_group(tables, index)
+        if tables.groups[index].is_expanded:
+            for terminal in range(len(group.terminals)):
+                scratch.bays[terminal].position = CLOSED
+            _contract_bays(group, scratch, state, reduced)
+        else:
+            _contract_group(group, scratch, state, reduced)
