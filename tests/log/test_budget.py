@@ -5,7 +5,7 @@ import time
 import numpy as np
 import pytest
 
-from gridtwin.ingest.admission import ReplayRate
+from gridtwin.ingest.replay_rate import ReplayRate
 from gridtwin.log.budget import CONTROL_INTERVAL_S, MIN_BYTES_PER_S, DiskBudget, RateController, pace_io
 from gridtwin.log.entries import StreamKind
 from tests.log.harness import LogCluster, wait_until

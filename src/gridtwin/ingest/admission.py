@@ -7,6 +7,7 @@ from typing import Generic, TypeVar
 import numpy as np
 
 from gridtwin.arrays import RecordArray
+from gridtwin.ingest.replay_rate import ReplayRate
 from gridtwin.ingest.validation import Verdict
 from gridtwin.jit import compile_kernel
 from gridtwin.protocol.batch import READING_SIZE
@@ -37,20 +38,9 @@ MIN_RETRY_BYTES_PER_S = 1e6
 RETRY_SHARE = 0.2
 """Reading a refused batch takes CPU time too. While that is the limit, the rate is this share of the accepted rate."""
 
-MIN_REPLAY_RATE = 300_000.0
-"""In readings per second and per log node. With a minimum, replay also ends on a node that is never idle. The disks'
-budget, which has its own minimum, can be lower."""
-REPLAY_BYTES_PER_READING = 4
-"""On the disk."""
-MAX_REPLAY_RATE = 20_000_000.0
-REPLAY_RATE_STEP = 30_000.0
 MIN_CREDIT = 8192
 MAX_CREDIT = 131_072
 CONTROL_INTERVAL_S = 0.2
-MAX_LIVE_DELAY_LIMIT_S = 0.015
-LIVE_DELAY_LIMIT_S = 0.006
-"""Replay slows down while live commits take this much longer than they did without replay. On a slower node the limit
-is that time without replay, up to MAX_LIVE_DELAY_LIMIT_S."""
 
 GATEWAY_DTYPE = np.dtype(
     [
@@ -111,34 +101,6 @@ def _admit_batches(
     return spare_credit, live_count, reading_count, min_time_us, max_time_us
 
 
-class ReplayRate:
-    """Finds the spare capacity by raising the rate until live commits slow down, whatever resource limits them."""
-
-    def __init__(self) -> None:
-        self.readings_per_s = MIN_REPLAY_RATE
-        self.max_bytes_per_s = math.inf
-        """What the disks have to spare."""
-        self._idle_delay_s = 0.0
-        self._delays_s: list[float] = []
-
-    def record_live_delay(self, delay_s: float) -> None:
-        """`delay_s` runs from the scheduled time of a live group commit to its acknowledgement."""
-        self._delays_s.append(delay_s)
-
-    def adjust_rate(self, is_replaying: bool) -> None:
-        """Call this every CONTROL_INTERVAL_S."""
-        delays_s, self._delays_s = sorted(self._delays_s), []
-        delay_s = delays_s[len(delays_s) * 3 // 4] if delays_s else self._idle_delay_s
-        if not is_replaying:
-            self._idle_delay_s += 0.1 * (min(delay_s, 0.05) - self._idle_delay_s)
-            self.readings_per_s += 0.1 * (MIN_REPLAY_RATE - self.readings_per_s)
-        elif delay_s > self._idle_delay_s + max(LIVE_DELAY_LIMIT_S, min(self._idle_delay_s, MAX_LIVE_DELAY_LIMIT_S)):
-            self.readings_per_s = max(min(MIN_REPLAY_RATE, self.readings_per_s), 0.8 * self.readings_per_s)
-        else:
-            self.readings_per_s = min(MAX_REPLAY_RATE, 1.05 * self.readings_per_s + REPLAY_RATE_STEP)
-        self.readings_per_s = min(self.readings_per_s, self.max_bytes_per_s / REPLAY_BYTES_PER_READING)
-
-
 class Admission(Generic[Waiter]):
     """Live batches are limited by pending bytes, and replay by credits that are granted round-robin."""
 
@@ -151,6 +113,8 @@ class Admission(Generic[Waiter]):
         self._spare_credit = float(MIN_CREDIT)
         self._control_elapsed_s = 0.0
         self._has_demand = False
+        self.is_replaying = False
+        """Whether there was demand for credit in the last CONTROL_INTERVAL_S."""
         self._slow_duration_s = 0.0
         self._over_budget_duration_s = 0.0
         self._standing_duration_s = 0.0
@@ -220,6 +184,7 @@ class Admission(Generic[Waiter]):
         usage_bytes *= math.exp(-self._control_elapsed_s / USAGE_DECAY_S)
         self._usage_bytes = float(usage_bytes.sum())
         self._mean_usage_bytes = self._usage_bytes / max(1, int(np.count_nonzero(usage_bytes >= 1.0)))
+        self.is_replaying = self._has_demand
         self.replay_rate.adjust_rate(self._has_demand)
         self._control_elapsed_s, self._has_demand = 0.0, False
 

@@ -81,7 +81,7 @@ class GroupCollector:
 
     def __init__(self, committer: "Committer") -> None:
         self.scheduled_s = 0.0
-        """When the present round of reading was due."""
+        """When the present round of reading was due; infinite between the rounds."""
         self.active_connections: set[GatewayConnection] = set()
         """Those with a batch since the caller last cleared this."""
         self._committer = committer
@@ -99,6 +99,10 @@ class GroupCollector:
         self._size += len(message)
         if self._size >= MAX_GROUP_BYTES:
             self.commit_group()
+
+    @property
+    def has_batches(self) -> bool:
+        return bool(self._size)
 
     def commit_group(self) -> None:
         connections, messages = self._connections, self._messages

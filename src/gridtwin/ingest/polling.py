@@ -20,8 +20,6 @@ from gridtwin.runtime.connection_limits import ConnectionLimiter, compute_connec
 
 READ_SIZE = 1 << 19
 BULK_READ_SIZE = 1 << 17
-"""After a read of this size the sender may be waiting for its window, so the next poll comes early."""
-BULK_POLL_INTERVAL_S = 0.002
 SLICE_S = 0.001
 MAX_WRITE_BUFFER_BYTES = 1 << 16
 LISTEN_BACKLOG = 4096
@@ -120,22 +118,17 @@ class SocketPoller:
         self._unauthenticated = ConnectionLimiter("gateway", compute_connection_limit(MAX_UNAUTHENTICATED_COUNT, 0.25))
         self._create_protocol = create_protocol
         self._transports: dict[int, PolledTransport] = {}
-        self._is_bulk = False
+        self.had_input = self.had_bulk_input = False
+        """In the last `read_sockets`."""
         self._buffer = memoryview(bytearray(READ_SIZE))
         family, *_, socket_address = socket.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)[0]
         self._listener = socket.create_server(socket_address, family=family, backlog=LISTEN_BACKLOG)
         self._listener.setblocking(False)
         self.selector.register(self._listener, select.POLLIN)
 
-    async def read_sockets(self, until_s: float) -> None:
-        """Read what has arrived at the monotonic time `until_s`, and also earlier while large batches arrive."""
-        while True:
-            remaining_s = max(0.0, until_s - time.monotonic())
-            is_early = self._is_bulk and remaining_s > 2 * BULK_POLL_INTERVAL_S
-            await asyncio.sleep(BULK_POLL_INTERVAL_S if is_early else remaining_s)
-            self._is_bulk = await self._read_ready_sockets()
-            if not is_early:
-                return
+    def get_descriptor(self) -> int | None:
+        """Return a descriptor that is readable while any socket is ready, if the system has one."""
+        return self.selector.fileno() if hasattr(self.selector, "fileno") else None
 
     def remove_socket(self, connection: socket.socket) -> None:
         del self._transports[connection.fileno()]
@@ -150,11 +143,12 @@ class SocketPoller:
         if hasattr(self.selector, "close"):
             self.selector.close()
 
-    async def _read_ready_sockets(self) -> bool:
+    async def read_sockets(self) -> None:
         transports, buffer, get_time_s = self._transports, self._buffer, time.monotonic
         slice_end_s = get_time_s() + SLICE_S
         is_bulk = can_accept = False
-        for descriptor, events in self.selector.poll(0):
+        ready = self.selector.poll(0)
+        for descriptor, events in ready:
             transport = transports.get(descriptor)
             if transport is None:
                 can_accept |= descriptor == self._listener.fileno()
@@ -183,7 +177,7 @@ class SocketPoller:
                 slice_end_s = get_time_s() + SLICE_S
         if can_accept:  # Last, so that no descriptor of this round is reused within it.
             self._accept_connections()
-        return is_bulk
+        self.had_input, self.had_bulk_input = bool(ready), is_bulk
 
     def _accept_connections(self) -> None:
         for _ in range(ACCEPT_BATCH_SIZE):

@@ -7,7 +7,7 @@ from collections.abc import Iterable
 
 from gridtwin.errors import UnavailableError
 from gridtwin.ingest import metrics
-from gridtwin.ingest.balancing import LoadBalancer
+from gridtwin.ingest.balancing import BALANCING_INTERVAL_S, LoadBalancer
 from gridtwin.ingest.connection import GatewayConnection
 from gridtwin.log.entries import StreamKind
 from gridtwin.log.replica import Replica
@@ -34,12 +34,15 @@ class GatewaySteering:
         self._round_sum_s += duration_s
         self._max_round_s = max(self._max_round_s, duration_s)
 
+    def list_peer_reports(self) -> list[PortLoad]:
+        return self.balancer.list_reports([member.name for member in self._replica.get_members()], time.monotonic())
+
     def steer_gateways(self, active: set[GatewayConnection], now_s: float, elapsed_s: float) -> PortLoad:
         """`active` are the live connections with a batch in the last `elapsed_s`. Returns the report for the peers."""
         cpu_s, self._cpu_s = self._cpu_s, time.thread_time()
         # The rounds' durations also show a wait for a core.
         load = max(self._cpu_s - cpu_s, self._round_sum_s) / elapsed_s
-        self.balancer.record_own_load(load, len(active), self._is_healthy(), elapsed_s)
+        self.balancer.record_own_load(load, len(active), self._is_healthy(elapsed_s), elapsed_s)
         self._round_sum_s = self._max_round_s = 0.0
         for connection in active:
             connection.active_s = now_s
@@ -50,12 +53,13 @@ class GatewaySteering:
         metrics.ACTIVE_GATEWAYS.set(len(active))
         return self.balancer.own
 
-    def _is_healthy(self) -> bool:
+    def _is_healthy(self, elapsed_s: float) -> bool:
         try:
             self._replica.check_writable(StreamKind.LIVE)
         except UnavailableError:
             return False
-        return self._max_round_s < STALL_S and self._replica.is_complete(MAX_INCOMPLETE_S)
+        lateness_s = max(self._max_round_s, elapsed_s - BALANCING_INTERVAL_S)
+        return lateness_s < STALL_S and self._replica.is_complete(MAX_INCOMPLETE_S)
 
 
 def _send_moves(connections: Iterable[GatewayConnection], move: wire.Move, count: int, now_s: float) -> None:

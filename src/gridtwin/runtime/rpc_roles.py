@@ -77,7 +77,9 @@ SENDER_ROLES: dict[str, tuple[Role, ...]] = {
     # Served by log nodes: ingest.
     "ConnectionsRequest": ("api",),
     "EarlierBatches": ("log",),
+    "ExpediteCommits": ("log",),
     "OverrideRequest": ("api", "sequencer"),
+    "PublicationDelay": ("sequencer",),
     "UsageNotice": ("log",),
     # Served by log nodes: telemetry.
     "DigestsRequest": ("log", "api"),
