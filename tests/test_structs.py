@@ -23,44 +23,42 @@ class Accumulator(Struct):
 @define_struct
 class Group(Struct):
     first: Accumulator
-    members: tuple[Accumulator, ...]
+    second: Accumulator
 
 
 @numba.njit
 def add_values(group):
     group.first.call_count += 1
-    for member in group.members:
+    for member in (group.first, group.second):
         member.total += member.scale * member.values[:, 1].sum()
         member.has_total = True
         member.values[-1, 0] = 7.0
 
 
 def create_group():
-    members = Accumulator(2.0, np.ones((3, 2))), Accumulator(-1.0, np.ones((5, 2)), total=0.5)
-    return Group(members[0], members)
+    return Group(Accumulator(2.0, np.ones((3, 2))), Accumulator(-1.0, np.ones((5, 2)), total=0.5))
 
 
 def test_a_kernel_reads_and_writes_the_fields_of_nested_structs():
     group = create_group()
     add_values(group)
-    assert [(item.total, item.has_total, item.call_count) for item in group.members] == [(6, True, 1), (-4.5, True, 0)]
-    assert group.members[1].values[4, 0] == 7
+    assert [(item.total, item.has_total, item.call_count) for item in (group.first, group.second)] == [
+        (6, True, 1),
+        (-4.5, True, 0),
+    ]
+    assert group.second.values[4, 0] == 7
 
 
-def test_a_kernel_sees_a_replaced_array_and_an_empty_tuple():
+def test_a_kernel_sees_a_replaced_array():
     group = create_group()
     group.first.values = np.ones((10, 2))
     add_values(group)
-    group.members = ()
-    add_values(group)
-    assert (group.first.total, group.first.call_count) == (20, 2)
+    assert group.first.total == 20
 
 
-def test_a_copy_has_its_own_memory():
-    group = create_group()
-    other = copy.deepcopy(group)
-    add_values(other)
-    assert (group.first.total, group.first.values[-1, 0], other.first.total) == (0, 1, 6)
+def test_a_copy_is_refused_because_it_would_share_the_arrays():
+    with pytest.raises(TypeError, match="addresses"):
+        copy.deepcopy(create_group())
 
 
 @pytest.mark.parametrize("values", [np.ones((3, 2), np.float32), np.ones((3, 4)), np.ones((6, 2))[::2]])

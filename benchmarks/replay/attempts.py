@@ -7,9 +7,10 @@ All workers share one core, and each has a virtual clock that only its own CPU t
 So the critical path is that of workers on their own cores, with messages that take no time.
 """
 
-from gridtwin.runtime.process import configure_environment
+from gridtwin.runtime.process import configure_environment, retain_freed_memory
 
 configure_environment()
+retain_freed_memory()
 
 import argparse  # noqa: E402
 import asyncio  # noqa: E402

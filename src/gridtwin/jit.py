@@ -3,15 +3,22 @@
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
+import llvmlite.binding
 import numba
-from numba.core import serialize
+from numba.core import cgutils, serialize
 from numba.core.caching import NullCache
 from numba.core.compiler import CompileResult
+from numba.core.typing.templates import AbstractTemplate
+from xxhash import xxh3_64_hexdigest
 
 from gridtwin.kernel_cache import read_entry, write_entry
 from gridtwin.kernel_digest import compute_kernel_digest
 
 Function = TypeVar("Function", bound=Callable[..., Any])
+_kernels: dict[str, Any] = {}
+"""The dispatchers that `create_call_type` has made callable by symbol, by their qualified names."""
+_symbols: dict[str, tuple[str, tuple[Any, ...]]] = {}
+"""The kernel and the argument types of each symbol that has been defined."""
 
 
 class _KernelCache(NullCache):  # type: ignore[misc]
@@ -25,13 +32,56 @@ class _KernelCache(NullCache):  # type: ignore[misc]
         target_context.refresh()
         digest = compute_kernel_digest(self._function, signature, target_context.codegen().magic_tuple())
         payload = read_entry(self._name, digest)
-        return None if payload is None else CompileResult._rebuild(target_context, *serialize.loads(payload))
+        if payload is None:
+            return None
+        callees, state = serialize.loads(payload)
+        for callee in callees:
+            _define_symbol(*callee)
+        return CompileResult._rebuild(target_context, *state)
 
     def save_overload(self, signature: Any, result: Any) -> None:
         if result.library.has_dynamic_globals:
             raise TypeError(f"kernel {self._name} embeds an address, such as that of a global array of over 1 MB")
         digest = compute_kernel_digest(self._function, signature, result.codegen.magic_tuple())
-        write_entry(self._name, digest, serialize.dumps(result._reduce()))
+        callees = [_symbols[item.name] for item in result.library._final_module.functions if item.name in _symbols]
+        write_entry(self._name, digest, serialize.dumps((callees, result._reduce())))
+
+
+def _define_symbol(name: str, argument_types: tuple[Any, ...]) -> str:
+    """Load or compile a kernel, and return a symbol for it that is the same in every process."""
+    symbol = f"{name}.{xxh3_64_hexdigest(str(argument_types).encode())}"
+    if symbol not in _symbols:
+        _kernels[name].compile(argument_types)
+        result = _kernels[name].overloads[argument_types]
+        llvmlite.binding.add_symbol(symbol, result.library.get_pointer_to_function(result.fndesc.llvm_func_name))
+        _symbols[symbol] = name, argument_types
+    return symbol
+
+
+def create_call_type(kernel: Any) -> Any:
+    """Return a Numba type through which other kernels call `kernel` by symbol.
+
+    Numba itself would copy the callee into each caller and optimize it again, and once more for each constant argument.
+    """
+    name = f"{kernel.py_func.__module__}.{kernel.py_func.__qualname__}"
+    _kernels[name] = kernel
+
+    def resolve_call(_template: Any, arguments: tuple[Any, ...], _keywords: Any) -> Any:
+        argument_types = tuple(map(numba.types.unliteral, arguments))
+        _define_symbol(name, argument_types)
+        return kernel.overloads[argument_types].signature
+
+    def generate_call(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        convention, types = context.call_conv, (signature.return_type, signature.args)
+        symbol = _define_symbol(name, signature.args)
+        function = cgutils.get_or_insert_function(builder.module, convention.get_function_type(*types), symbol)
+        status, result = convention.call_function(builder, function, *types, arguments)
+        with cgutils.if_unlikely(builder, status.is_error):
+            convention.return_status_propagate(builder, status)
+        return result
+
+    numba.extending.lower_builtin(resolve_call, numba.types.VarArg(numba.types.Any))(generate_call)
+    return numba.types.Function(type(name, (AbstractTemplate,), {"key": resolve_call, "generic": resolve_call}))
 
 
 def record_options(function: Function, **options: object) -> dict[str, object]:

@@ -18,7 +18,8 @@ from numba.core.extending import _Intrinsic
 from xxhash import xxh3_128_hexdigest
 
 _LIBRARY_NAMES = frozenset({*sys.stdlib_module_names, "llvmlite", "numba", "numpy", "scipy"})
-_VERSIONS = (sys.version, llvmlite.__version__, numba.__version__, np.__version__)
+_ENTRY_FORMAT = 2
+_VERSIONS = (_ENTRY_FORMAT, sys.version, llvmlite.__version__, numba.__version__, np.__version__)
 _COMPILER_SETTINGS = ("BOUNDSCHECK", "DEBUGINFO_DEFAULT", "LOOP_VECTORIZE", "OPT", "SLP_VECTORIZE")
 
 

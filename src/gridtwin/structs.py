@@ -10,7 +10,6 @@ import dataclasses
 import math
 from typing import Any, ClassVar, Final, NamedTuple, TypeVar, cast, dataclass_transform, get_args, get_origin
 
-import numpy as np
 from llvmlite import ir
 from numba import extending, types
 from numba.core.typing.templates import AttributeTemplate
@@ -33,9 +32,9 @@ class Struct(ctypes.Structure):
 
     - `bool`, `int` and `float`, which kernels may assign unless they are `Final`;
     - C-contiguous arrays, each with the same dtype and the same shape beyond the first axis in all instances;
-    - structs, and tuples of structs of one class.
+    - structs.
 
-    Only Python may replace an array or a struct, and not while a kernel runs.
+    Only Python may replace an array or a struct, and not while a kernel runs. Kernels do not see other attributes.
     """
 
     address: int
@@ -48,7 +47,7 @@ class Struct(ctypes.Structure):
         return struct
 
     def __reduce__(self) -> Any:
-        return type(self), tuple(get_fields(self).values())
+        raise TypeError(f"{type(self).__name__} holds addresses, so it cannot be copied")
 
 
 def get_fields(struct: Struct) -> dict[str, Any]:
@@ -74,16 +73,13 @@ class _Reference:
         item_type: object
         if isinstance(value, Struct):
             item_type, address, length = type(value), value.address, 0
-        elif isinstance(value, tuple):
-            addresses = vars(struct)[f"_{self._name}_addresses"] = np.array([item.address for item in value], np.int64)
-            item_type, address, length = {type(item) for item in value}, addresses.ctypes.data, len(value)
         elif value.flags.c_contiguous:
             item_type, address, length = (value.dtype, value.shape[1:]), value.ctypes.data, len(value)
         else:
             raise TypeError(f"{type(struct).__name__}.{self._name} has strides={value.strides}; expected C order")
-        if self._item_type is None and item_type:
+        if self._item_type is None:
             self._item_type, self._field = item_type, self._describe_value(value)
-        if item_type and item_type != self._item_type:
+        if item_type != self._item_type:
             raise TypeError(f"{type(struct).__name__}.{self._name} has {item_type}; expected {self._item_type}")
         vars(struct)[self._name] = value
         self._address_field.__set__(struct, address)
@@ -93,8 +89,6 @@ class _Reference:
         offset = self._address_field.offset
         if isinstance(value, Struct):
             return _Field(offset, _get_numba_type(value))
-        if isinstance(value, tuple):
-            return _Field(offset, types.Array(_get_numba_type(value[0]), 1, "C"))
         return _Field(offset, types.Array(from_dtype(value.dtype), value.ndim, "C"), item_shape=value.shape[1:])
 
     def get_field(self) -> _Field:
@@ -106,7 +100,7 @@ StructClass = TypeVar("StructClass", bound=type[Struct])
 
 @dataclass_transform(eq_default=False)
 def define_struct(cls: StructClass) -> StructClass:
-    """Give a subclass of `Struct` the constructor of a dataclass, and a memory layout."""
+    """Give a subclass of `Struct` a memory layout and, unless it has one, the constructor of a dataclass."""
     layout: list[tuple[str, Any]] = []
     scalars: dict[str, tuple[Any, bool]] = {}
     fields = dataclasses.fields(dataclasses.dataclass(cast(Any, cls), eq=False, repr=False))

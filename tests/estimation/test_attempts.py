@@ -15,7 +15,7 @@ from gridtwin.estimation.explanations.score import Scorer
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.estimation.measurements.lag import update_lag_variances
 from gridtwin.estimation.parameters import WARM_ROUND_LIMIT
-from gridtwin.estimation.publication.confirmation import ConfirmationHistory
+from gridtwin.estimation.publication import confirmation
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.state import Label, Reason
 from tests.estimation.support import (
@@ -93,9 +93,10 @@ async def test_an_attempt_after_a_cancellation_and_a_reassignment_is_exact(syste
 
 
 @pytest.mark.parametrize("is_absent", [False, True])
+@pytest.mark.usefixtures("interpreted_stages")
 async def test_reused_variances_follow_losses_of_sensors_and_trips(system, is_absent, monkeypatch):
     # The reference has no earlier versions, so only the live sigmas would cover the values from before each trip.
-    monkeypatch.setattr(ConfirmationHistory, "widen_sigmas", lambda *_: None)
+    monkeypatch.setattr(confirmation, "cover_history", lambda *_: None)
     area_worker, estimators = assign_areas(system.partition, 4), [Estimator(system) for _ in range(4)]
     is_silent = get_region(system.grid, 300, 80)
     ends = [(branch, 0) for branch in find_meshed_branches(system, True, 3)]

@@ -5,7 +5,7 @@ import pytest
 
 from gridtwin.estimation.publication.cells import create_cell_index
 from gridtwin.estimation.publication.label_rules import enforce_label_rules
-from gridtwin.estimation.publication.states import StateBuilder
+from gridtwin.estimation.stages.labelling import Labeller
 from gridtwin.history.estimator import PastEstimate
 from gridtwin.model.frame import Evidence
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position
@@ -56,9 +56,9 @@ def test_every_interface_withholds_what_a_faulty_stage_labels_observed(interface
             PastEstimate, "_withhold_contradicted_values", lambda _, state, *__: label_everything_observed(state)
         )
     else:
-        create_state = StateBuilder.create_state
+        label_estimate = Labeller.label_estimate
         monkeypatch.setattr(
-            StateBuilder, "create_state", lambda *items: label_everything_observed(create_state(*items))
+            Labeller, "label_estimate", lambda *items: label_everything_observed(label_estimate(*items))
         )
     state = estimate_state()
     for name in ("buses", "energized", "branches", "breakers"):

@@ -2,6 +2,8 @@
 
 from unittest.mock import Mock
 
+import pytest
+
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.estimation.solver import sparse, structure_cache
@@ -15,6 +17,7 @@ def count_calls(monkeypatch, module, name):
     return mock
 
 
+@pytest.mark.usefixtures("interpreted_stages")
 def test_a_prepared_and_adopted_area_needs_no_new_structure_and_one_isolated_solve(small_system, monkeypatch):
     case, area_count = create_case(small_system), small_system.partition.area_count
     frames, estimator = case.get_frames(), Estimator(small_system)

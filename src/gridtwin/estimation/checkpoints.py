@@ -5,6 +5,7 @@ name their elements by permanent keys, so that they apply to another model and t
 """
 
 import itertools
+import math
 import struct
 from enum import IntEnum
 from typing import NamedTuple
@@ -13,7 +14,12 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, Int64Array, RecordArray
 from gridtwin.errors import InvalidInputError
-from gridtwin.estimation.compilation import compile_entry
+from gridtwin.estimation.compilation import (
+    compile_entry,
+    compile_helper,
+    make_unsigned,
+    widen_integer,
+)
 from gridtwin.estimation.explanations.hidden_openings import HiddenOpeningDetector
 from gridtwin.estimation.measurements.failures import FailureDetector
 from gridtwin.estimation.measurements.setting_changes import CHANGE_HISTORY_DTYPE, SettingChanges
@@ -26,6 +32,7 @@ from gridtwin.model.sensors import SensorKind
 from gridtwin.model.state import Label, State
 from gridtwin.model.system import System
 from gridtwin.model.tables import find_rows
+from gridtwin.structs import Struct, define_struct
 
 FORMAT_VERSION = 1
 _HEADER = struct.Struct("<Bq?f5I")
@@ -165,45 +172,6 @@ class AreaHistory(NamedTuple):
     hidden_openings: HiddenOpeningDetector
 
 
-@compile_entry
-def _select_records(
-    tables: Tables,
-    quantity_map: RecordArray,
-    breakers: tuple[RecordArray, Int64Array, BoolArray],
-    has_failed: BoolArray,
-    as_of_us: int,
-    rows: Int64Array,
-) -> tuple[int, int, bool]:
-    """Write the breakers and then the quantities that need a record to `rows`.
-
-    Return both stop indices, and whether any breaker has reported. `breakers` are the history of each, its end, and
-    whether the model has it closed.
-    """
-    (history, ends, is_closed), count, has_report = breakers, 0, False
-    for past in history:
-        has_report |= past.position != 0
-    for index in range(len(history)):
-        past, end = history[index], tables.ends[ends[index]]
-        is_default = past.position == (CLOSED if is_closed[index] else OPEN) or not has_report
-        is_default &= end.has_been_closed == (is_closed[index] and has_report) and not end.is_inferred_open
-        is_default &= not (end.is_doubted or end.is_refuted or end.may_be_cut or past.changed_at_us > 0)
-        is_default &= tables.branches[ends[index] // 2].plausible == 0 or end.report == UNREPORTED
-        rows[count] = index
-        count += not is_default or as_of_us - end.confirmed_at_us < STEP_MEMORY_US
-    breaker_count = count
-    for index in range(len(quantity_map)):
-        target = quantity_map[index]
-        is_listed = tables.facts[target.row].is_transformed or has_failed[target.gateway]
-        if 2 * tables.flow_start <= target.row < 2 * tables.current_start and target.row % 2 == 0:
-            end_index = target.row // 2 - tables.flow_start
-            is_doubted = tables.ends[end_index].is_doubted or tables.ends[end_index ^ 1].is_doubted
-            memory_us = DOUBTED_DROP_MEMORY_US if is_doubted else STEP_MEMORY_US
-            is_listed |= has_dropped(tables, end_index, as_of_us - memory_us)
-        rows[count] = index
-        count += is_listed
-    return breaker_count, count, has_report
-
-
 def _copy_fields(target: RecordArray, rows: Int64Array | slice, source: RecordArray) -> None:
     """Copy the fields that both types have from `source` into `target[rows]`."""
     for name in set(target.dtype.names or ()) & set(source.dtype.names or ()):
@@ -224,58 +192,52 @@ def _find_records(records: RecordArray, keys: Int64Array) -> tuple[Int64Array, R
     return rows[is_found].astype(np.int64), records[is_found]
 
 
-class CheckpointCodec:
+@define_struct
+class CheckpointCodec(Struct):
+    _tables: Tables
+    _quantity_map: RecordArray
+    _breaker_keys: Int64Array
+    _bus_keys: Int64Array
+    _quantity_keys: Int64Array
+    _breaker_ends: Int64Array
+    _is_closed: BoolArray
+    """For each breaker, in the model."""
+    _has_angle: BoolArray
+    _breaker_records: RecordArray
+    _bus_records: RecordArray
+    _quantity_records: RecordArray
+
     def __init__(self, system: System, area: int, tables: Tables, quantity_map: RecordArray) -> None:
         self._tables, self._quantity_map = tables, quantity_map
         self._keys, self._base_mva = list_checkpoint_keys(system, area), system.grid.base_mva
+        self._breaker_keys, self._bus_keys, self._quantity_keys = (np.array(keys, np.int64) for keys in self._keys)
+        self._setting_keys = self._keys.quantities[len(quantity_map) :]
         ends = np.flatnonzero(tables.ends["breaker"] >= 0)
         self._breaker_ends = ends[np.argsort(tables.ends["breaker"][ends])]
         breakers, branches = slice(*system.partition.breaker_start[area : area + 2]), system.grid.branches
         index, side = system.breakers.branch_index[breakers], system.breakers.side[breakers]
         self._is_closed = np.where(side, branches.is_to_closed[index], branches.is_from_closed[index])
         self._has_angle = tables.history["sensor_sigma"][: 2 * tables.own_count : 2] > 0
-        self._rows = np.zeros(len(ends) + len(quantity_map) + 1, np.int64)
-
-    def select_records(self, history: AreaHistory, as_of_us: int) -> tuple[int, int, bool]:
-        breakers, has_failed = (
-            (history.operations.breakers, self._breaker_ends, self._is_closed),
-            history.failures.has_failed,
-        )
-        return _select_records(self._tables, self._quantity_map, breakers, has_failed, as_of_us, self._rows)
+        self._breaker_records = np.empty(len(ends), _BREAKER_DTYPE)
+        self._bus_records = np.empty(tables.own_count, _BUS_DTYPE)
+        self._quantity_records = np.empty(len(quantity_map), _QUANTITY_DTYPE)
 
     def encode_checkpoint(self, history: AreaHistory, as_of_us: int) -> bytes:
-        tables, keys, (operations, settings, failures, openings) = self._tables, self._keys, history
-        breaker_count, count, has_report = self.select_records(history, as_of_us)
-        parts, setting_keys = [b""] * len(_DTYPES), keys.quantities[len(self._quantity_map) :]
-        if len(rows := self._rows[:breaker_count]):
-            ends = self._breaker_ends[rows]
-            records = _create_records(_BREAKER_DTYPE, keys.breakers[rows], operations.breakers[rows], tables.ends[ends])
-            records["plausible"] = tables.branches["plausible"][ends // 2]
-            records["assumed_far_report"] = tables.ends["assumed_report"][ends ^ 1]
-            parts[0] = records.tobytes()
-        has_slack = tables.buses["had_slack"][: tables.own_count]
-        rates = tables.buses["island_rate"][: tables.own_count][
-            has_slack & tables.buses["has_rate"][: tables.own_count]
-        ]
-        if len(rows := ((operations.buses["restored_at_us"] > 0) | (self._has_angle > has_slack)).nonzero()[0]):
-            parts[1] = _create_records(
-                _BUS_DTYPE, keys.buses[rows], operations.buses[rows], tables.buses[rows]
-            ).tobytes()
-        if len(rows := self._rows[breaker_count:count]):
-            targets = self._quantity_map.take(rows)
-            records = _create_records(_QUANTITY_DTYPE, keys.quantities[rows], tables.facts.take(targets["row"]))
-            records["is_frozen"] = failures.is_frozen[targets["gateway"]]
-            parts[2] = records.tobytes()
-        if len(setting_keys):
+        operations, settings, failures, openings = history
+        has_report, rate, *counts = write_records(self, operations, failures, as_of_us)
+        buffers = self._breaker_records, self._bus_records, self._quantity_records
+        parts = [buffer[:count].tobytes() for buffer, count in zip(buffers, counts, strict=True) if count]
+        counts += [0, len(settings.changes)]
+        if len(self._setting_keys):
             rows = (settings.positions != settings.model_positions).nonzero()[0]
-            records = _create_records(_SETTING_DTYPE, setting_keys[rows])
-            records["position"] = settings.positions[rows]
-            parts[3] = records.tobytes()
+            records = _create_records(_SETTING_DTYPE, self._setting_keys[rows])
+            records["position"], counts[3] = settings.positions[rows], len(rows)
+            parts.append(records.tobytes())
         if len(changes := settings.changes):
-            parts[4] = _create_records(_CHANGE_DTYPE, setting_keys[changes["setting"]], changes).tobytes()
-        counts = (len(part) // dtype.itemsize for part, dtype in zip(parts, _DTYPES, strict=True))
-        header = _HEADER.pack(FORMAT_VERSION, as_of_us, has_report, rates[0] if len(rates) else np.nan, *counts)
-        return b"".join([header, *parts, keys.buses[openings.list_suspected_buses(as_of_us)].astype("<i8").tobytes()])
+            parts.append(_create_records(_CHANGE_DTYPE, self._setting_keys[changes["setting"]], changes).tobytes())
+        if len(suspected_buses := openings.list_suspected_buses(as_of_us)):
+            parts.append(self._bus_keys[suspected_buses].astype("<i8").tobytes())
+        return b"".join([_HEADER.pack(FORMAT_VERSION, as_of_us, has_report, rate, *counts), *parts])
 
     def load_checkpoint(self, history: AreaHistory, checkpoint: bytes, keys: CheckpointKeys | None = None) -> int:
         """Return the checkpoint's as-of time. `keys` replace those of the area's own system."""
@@ -312,7 +274,7 @@ class CheckpointCodec:
 
         rows, records = _find_records(quantities, keys.quantities[: len(self._quantity_map)])
         _copy_fields(tables.facts, self._quantity_map["row"][rows], records)
-        failures.is_frozen[self._quantity_map["gateway"][rows[records["is_frozen"]]]] = True
+        failures.gateways["is_frozen"][self._quantity_map["gateway"][rows[records["is_frozen"]]]] = True
 
         setting_keys = keys.quantities[len(self._quantity_map) :]
         rows, records = _find_records(positions, setting_keys)
@@ -354,3 +316,83 @@ class CheckpointCodec:
         tables.facts["value"][rows], tables.facts["variance"][rows] = values.flat[rows], variances
         tables.facts["time_us"][rows] = tables.reported_times_us[:] = state_as_of_us
         np.copyto(tables.first_times_us, tables.facts["time_us"], where=tables.facts["time_us"] > 0)
+
+
+@compile_helper
+def _write_breakers(codec: CheckpointCodec, history: RecordArray, has_report: bool, as_of_us: int) -> int:
+    tables, count = codec._tables, 0
+    for index in range(len(history)):
+        end_index, is_closed = np.uint64(codec._breaker_ends[index]), codec._is_closed[index]
+        past, end, branch = history[index], tables.ends[end_index], tables.branches[end_index >> np.uint64(1)]
+        is_default = past.position == (CLOSED if is_closed else OPEN) or not has_report
+        is_default &= end.has_been_closed == (is_closed and has_report) and not end.is_inferred_open
+        is_default &= not (end.is_doubted or end.is_refuted or end.may_be_cut or past.changed_at_us > 0)
+        is_default &= branch.plausible == 0 or end.report == UNREPORTED
+        if is_default and as_of_us - end.confirmed_at_us >= STEP_MEMORY_US:
+            continue
+        record, count = codec._breaker_records[count], count + 1
+        record.key, record.changed_at_us, record.position = (
+            codec._breaker_keys[index],
+            past.changed_at_us,
+            past.position,
+        )
+        record.opened_at_us, record.refuted_at_us = end.opened_at_us, end.refuted_at_us
+        record.confirmed_at_us, record.switched_flow = end.confirmed_at_us, end.switched_flow
+        record.is_doubted, record.is_refuted, record.may_be_cut = end.is_doubted, end.is_refuted, end.may_be_cut
+        record.has_been_closed, record.is_inferred_open = end.has_been_closed, end.is_inferred_open
+        record.plausible, record.is_distrusted = branch.plausible, end.is_distrusted
+        record.assumed_report = end.assumed_report
+        record.assumed_far_report = tables.ends[codec._breaker_ends[index] ^ 1].assumed_report
+    return count
+
+
+@compile_helper
+def _write_buses(codec: CheckpointCodec, history: RecordArray) -> tuple[int, float]:
+    """Return the number of records, and the rate of the angles in an island with a slack bus."""
+    count, rate, has_rate = 0, math.nan, False
+    for index in range(len(history)):
+        bus, past = codec._tables.buses[index], history[index]
+        if not has_rate and bus.had_slack and bus.has_rate:
+            rate, has_rate = bus.island_rate, True
+        if past.restored_at_us > 0 or (codec._has_angle[index] and not bus.had_slack):
+            record, count = codec._bus_records[count], count + 1
+            record.key, record.had_slack = codec._bus_keys[index], bus.had_slack
+            record.dead_until_us, record.restored_at_us = past.dead_until_us, past.restored_at_us
+    return count, rate
+
+
+@compile_helper
+def _write_quantities(codec: CheckpointCodec, failures: FailureDetector, as_of_us: int) -> int:
+    tables, count = codec._tables, 0
+    for index in range(len(codec._quantity_map)):
+        row, gateway = make_unsigned(codec._quantity_map[index].row), make_unsigned(codec._quantity_map[index].gateway)
+        fact = tables.facts[row]
+        is_listed = fact.is_transformed or failures.has_failed[gateway]
+        is_recent = fact.step_time_us > as_of_us - DOUBTED_DROP_MEMORY_US
+        if is_recent and 2 * tables.flow_start <= row < 2 * tables.current_start and row % 2 == 0:
+            end_index = widen_integer(row) // 2 - tables.flow_start
+            is_doubted = tables.ends[end_index].is_doubted or tables.ends[end_index ^ 1].is_doubted
+            memory_us = DOUBTED_DROP_MEMORY_US if is_doubted else STEP_MEMORY_US
+            is_listed |= has_dropped(tables, end_index, as_of_us - memory_us)
+        if is_listed:
+            record, count = codec._quantity_records[count], count + 1
+            record.key, record.is_frozen = codec._quantity_keys[index], failures.gateways[gateway].is_frozen
+            record.value, record.time_us, record.variance = fact.value, fact.time_us, fact.variance
+            record.step_time_us, record.step_start_us = fact.step_time_us, fact.step_start_us
+            record.step_size, record.fingerprint, record.flags = fact.step_size, fact.fingerprint, fact.flags
+            record.is_repeated, record.is_transformed = fact.is_repeated, fact.is_transformed
+            record.is_misscaled = fact.is_misscaled
+    return count
+
+
+@compile_entry
+def write_records(
+    codec: CheckpointCodec, operations: OperationHistory, failures: FailureDetector, as_of_us: int
+) -> tuple[bool, float, int, int, int]:
+    """Fill the codec's buffers. Return the header's flag and rate, and the counts of breakers, buses and quantities."""
+    has_report = False
+    for past in operations.breakers:
+        has_report |= past.position != 0
+    breaker_count = _write_breakers(codec, operations.breakers, has_report, as_of_us)
+    bus_count, rate = _write_buses(codec, operations.buses)
+    return has_report, rate, breaker_count, bus_count, _write_quantities(codec, failures, as_of_us)

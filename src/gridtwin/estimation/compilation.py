@@ -1,17 +1,20 @@
 """The decorators for this package's kernels, which call each other across files and pass many arrays."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from functools import wraps
 from typing import Any, TypeAlias, cast, get_args, get_origin
 
 import numba
 import numpy as np
 
-from gridtwin.jit import Function, create_cached_kernel, record_options
+from gridtwin.jit import Function, create_cached_kernel, create_call_type, record_options
 
 Signatures: TypeAlias = dict[Any, tuple[Any, ...]]
 """The argument types of each Numba dispatcher."""
 _recordings: list[Signatures] = []
+_interpretations: list[None] = []
+_stages: set[Any] = set()
 
 
 def _create_placeholder(annotation: Any) -> Any:
@@ -29,7 +32,8 @@ def record_signatures(run: Callable[[], None]) -> Signatures:
     """
     _recordings.append({})
     try:
-        run()
+        with interpret_stages():
+            run()
         return _recordings[-1]
     finally:
         _recordings.pop()
@@ -44,18 +48,22 @@ def load_kernel(kernel: Callable[..., Any], *arguments: Any) -> None:
         dispatcher.compile(signature)
 
 
-class _KernelType(numba.types.Dispatcher):  # type: ignore[misc]
-    """Lets a kernel call another, with the one signature that Python uses too: a constant argument is no new type."""
+@contextmanager
+def interpret_stages() -> Iterator[None]:
+    """Have Python execute the stages, so that a profiler or a test's patch sees the kernels that they call."""
+    _interpretations.append(None)
+    try:
+        yield
+    finally:
+        _interpretations.pop()
 
-    def get_call_type(self, context: Any, arguments: Any, keywords: Any) -> Any:
-        return super().get_call_type(context, tuple(map(numba.types.unliteral, arguments)), keywords)
 
-
-numba.extending.register_model(_KernelType)(numba.extending.models.OpaqueModel)
+def is_stage(kernel: Any) -> bool:
+    return kernel in _stages
 
 
 def _compile_cached(function: Function, **options: bool) -> Function:
-    """Compile `function` for the argument types of its first call, which every later call must repeat."""
+    """Compile `function` for the argument types of its first call from Python, which every later one must repeat."""
     kernel = create_cached_kernel(function, no_cfunc_wrapper=True, **options)
 
     target: Callable[..., Any]
@@ -76,8 +84,24 @@ def _compile_cached(function: Function, **options: bool) -> Function:
     def call_kernel(*arguments: Any) -> Any:
         return target(*arguments)
 
-    vars(call_kernel)["_numba_type_"] = _KernelType(kernel)
+    vars(call_kernel)["_numba_type_"] = create_call_type(kernel)
     return cast(Function, call_kernel)
+
+
+def compile_stage(function: Function) -> Function:
+    """Compile a function that only calls kernels and uses the scalars of structs, so that Python can execute it too."""
+    call_kernel = _compile_cached(function)
+    _stages.add(kernel := vars(call_kernel)["__wrapped__"])
+
+    def call_stage(*arguments: Any) -> Any:
+        if not _interpretations:
+            return call_kernel(*arguments)
+        if _recordings:
+            _recordings[-1][kernel] = tuple(map(numba.typeof, arguments))
+        return function(*arguments)
+
+    vars(call_stage).update(vars(call_kernel))
+    return cast(Function, call_stage)
 
 
 def _register_helper(function: Function, **options: bool) -> Function:

@@ -17,7 +17,14 @@ from gridtwin.estimation.explanations.explainer import Budget
 from gridtwin.estimation.explanations.model_errors import LEVEL_COUNT, choose_model_sigma
 from gridtwin.estimation.explanations.region import RegionBuilder
 from gridtwin.estimation.network.islands import resolve_islands
-from gridtwin.estimation.network.layout import BOTH_CLOSED, COMPONENT_DTYPE, ISLAND_DTYPE, TIE_END_DTYPE, UNREPORTED
+from gridtwin.estimation.network.layout import (
+    BOTH_CLOSED,
+    COMPONENT_DTYPE,
+    ISLAND_DTYPE,
+    TIE_END_DTYPE,
+    UNREPORTED,
+    StateTables,
+)
 from gridtwin.estimation.network.tables import TableBuilder
 from gridtwin.estimation.network.ties import decide_ties
 from gridtwin.estimation.parameters import (
@@ -30,7 +37,7 @@ from gridtwin.estimation.parameters import (
 from gridtwin.estimation.rounds import Change, Round
 from gridtwin.estimation.searches import SearchScheduler
 from gridtwin.model.frame import Frame
-from gridtwin.model.state import State
+from gridtwin.model.state import ANALOG_DTYPE, BRANCH_COLUMNS, BREAKER_DTYPE, BUS_COLUMNS, ENERGIZED_DTYPE, State
 from gridtwin.model.system import System
 
 _REQUEST_SIZE = struct.Struct("<I")
@@ -100,6 +107,8 @@ class Estimator:
         """Of the latest attempt, if that is live."""
         self.unexplained_areas: list[int] = []
         """The areas whose search had not ended when the latest attempt did."""
+        self.joined_tables: StateTables
+        """The latest attempt's states are views of these, in the order of their areas."""
         self._assignment = _Assignment((b"", -1), {}, {}, {}, {})
         self._summaries = np.zeros(boundary.area_count, SUMMARY_DTYPE)
         self._tie_table = np.zeros(len(boundary.slot_area), TIE_END_DTYPE)
@@ -207,7 +216,7 @@ class Estimator:
                 if is_topology_new:
                     apply_topology(area)
                 if is_changed[area.index]:
-                    area.condense_model(self._base, is_exact, is_live)
+                    area.solver.condense_model(self._base, is_exact)
             await self._solver.solve(blocks, is_changed, attempt, 2 * round_index)
             if not is_live and budget.solve_count <= 0 and is_settled:
                 round_limit = min(round_limit, round_index + WARM_ROUND_LIMIT)
@@ -215,7 +224,7 @@ class Estimator:
             current = Round(round_index, remaining_count, is_live, is_exact, is_settled, budget.solve_count > 0)
             changes = []
             for area in areas:
-                changes.append(area.review_solution(current, self._tie_table, self._base))
+                changes.append(area.solver.review_solution(current, self._tie_table, self._base))
                 area.describe_solution(self._tie_table)
             await self._exchange_summaries(attempt, areas, changes, 2 * round_index + 1)
             self.round_count = round_index + 1
@@ -229,20 +238,41 @@ class Estimator:
                 continue
             for area in areas:
                 if is_changed[area.index]:
-                    area.move_point()
+                    area.solver.move_point()
             is_topology_new = bool((self._summaries["change"] == Change.SEARCH).any())
             if is_topology_new:
                 self._explain_residuals(areas)
                 for area in areas:
-                    area.restart_from_estimate()
+                    area.loader.restart_from_estimate()
                 await searches.complete_searches(workers, budget, 2 * round_index + 2)
                 apply_topology = await self._exchange_topology(attempt, areas, 2 * round_index + 2)
                 is_changed[:] = True
-        is_grid_silent = bool(self._summaries["is_silent"].all())
-        states = {a.index: a.create_state(int(as_of_us), self._tie_table, is_live, is_grid_silent) for a in areas}
+        states = self._create_states(areas)
         self.unexplained_areas = [a.index for a in areas if a.wants_evidence or a.explainer.is_searching]
         self._explain_residuals(areas)
         searches.finish_attempt()
+        return states
+
+    def _create_states(self, areas: list[Area]) -> dict[int, State]:
+        is_grid_silent, states = bool(self._summaries["is_silent"].all()), {}
+        bus_count, branch_count, breaker_count = map(sum, zip(*(area.row_counts for area in areas), strict=True))
+        self.joined_tables = buses, energized, branches, breakers = (
+            np.zeros((bus_count, len(BUS_COLUMNS)), ANALOG_DTYPE),
+            np.zeros(bus_count, ENERGIZED_DTYPE),
+            np.zeros((branch_count, len(BRANCH_COLUMNS)), ANALOG_DTYPE),
+            np.zeros(breaker_count, BREAKER_DTYPE),
+        )
+        bus = branch = breaker = 0
+        for area in areas:
+            bus_count, branch_count, breaker_count = area.row_counts
+            own_buses = slice(bus, bus + bus_count)
+            own_branches, own_breakers = (
+                branches[branch : branch + branch_count],
+                breakers[breaker : breaker + breaker_count],
+            )
+            tables = buses[own_buses], energized[own_buses], own_branches, own_breakers
+            states[area.index] = area.create_state(self._tie_table, is_grid_silent, tables)
+            bus, branch, breaker = bus + bus_count, branch + branch_count, breaker + breaker_count
         return states
 
     @property
@@ -294,7 +324,7 @@ class Estimator:
             np.maximum.at(nearby_scores, self._neighbours[0], scores[self._neighbours[1]])
             for area in areas:
                 if scores[area.index] > LEADING_SCORE_RATIO * nearby_scores[area.index]:
-                    area.explain_residuals()
+                    area.solver.explain_residuals()
 
     def _update_assignment(self, area_worker: IndexArray, worker_index: int) -> None:
         if len(area_worker) != self._boundary.area_count:
@@ -327,12 +357,14 @@ class Estimator:
         """
         assignment, worker = self._assignment, attempt.worker_index
         tie_table = self._tie_table.view(_TIE_END_BYTES)
-        rows = [
-            (a.residual_score, len(a.components), change, a.is_cold, a.is_silent, a.has_frame, a.explainer.model_costs)
-            for a, change in zip(areas, changes, strict=True)
-        ]
+        rows = np.empty(len(areas), SUMMARY_DTYPE)
+        rows["residual_score"], rows["change"] = [area.progress.residual_score for area in areas], changes
+        rows["component_count"] = [area.component_count for area in areas]
+        rows["is_cold"], rows["is_silent"] = [area.is_cold for area in areas], [area.is_silent for area in areas]
+        rows["has_frame"] = [area.inputs.has_frame for area in areas]
+        rows["model_costs"] = [area.explainer.model_costs for area in areas]
         request = b"" if self._searches is None else self._searches.create_request()
-        shared = _REQUEST_SIZE.pack(len(request)) + request + np.array(rows, SUMMARY_DTYPE).tobytes()
+        shared = _REQUEST_SIZE.pack(len(request)) + request + rows.tobytes()
         private: dict[int, bytes] = {}
         if suffix:
             shared += tie_table[assignment.worker_slots[worker]].tobytes() + suffix
@@ -362,9 +394,7 @@ class Estimator:
     async def _exchange_topology(self, attempt: Attempt, areas: list[Area], round_index: int) -> Callable[[Area], None]:
         """Agree on ties, islands, angle references and the boundary's base; return the function that applies them."""
         boundary, tie_table = self._boundary, self._tie_table
-        for area in areas:
-            area.describe_topology(tie_table)
-        own_components = b"".join([area.components.tobytes() for area in areas])
+        own_components = b"".join([area.describe_topology(tie_table) for area in areas])
         parts = await self._exchange_summaries(attempt, areas, [Change.NONE] * len(areas), round_index, own_components)
         counts = self._summaries["component_count"]
         starts = np.concatenate([[0], np.cumsum(counts)]).astype(np.int32)
@@ -381,4 +411,5 @@ class Estimator:
         self._base[boundary.slot_variable, 0] = tie_table["angle"] + islands["rotation"][slot_component]
         self._base[boundary.slot_variable, 1] = tie_table["magnitude"]
         slots = self._slot_accepted, islands["sourceless_age_us"][slot_component]
-        return lambda area: area.apply_topology(islands[starts[area.index] :], tie_table, slots, self._base)
+        first_islands = starts.tolist()
+        return lambda area: area.apply_topology(islands, first_islands[area.index], tie_table, slots, self._base)

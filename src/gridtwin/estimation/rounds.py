@@ -1,7 +1,9 @@
 """What the estimator tells an area about a round, and what the area answers."""
 
-from dataclasses import dataclass
 from enum import IntEnum
+from typing import Final
+
+from gridtwin.structs import Struct, define_struct
 
 
 class Change(IntEnum):
@@ -17,15 +19,15 @@ class Change(IntEnum):
     """Like MODEL, after a step so inexact that it may have distorted other areas' residuals."""
 
 
-@dataclass(frozen=True)
-class Round:
-    index: int
-    remaining_count: int
-    is_live: bool
+@define_struct
+class Round(Struct):
+    index: Final[int]
+    remaining_count: Final[int]
+    is_live: Final[bool]
     """The attempt has few rounds, and leaves to the next attempt what can wait."""
-    is_exact: bool
+    is_exact: Final[bool]
     """The attempt iterates from a flat start until the step is negligible."""
-    is_settled: bool
+    is_settled: Final[bool]
     """No area's previous step was inexact enough to distort residuals elsewhere."""
-    can_search: bool
+    can_search: Final[bool]
     """This worker's budget of solves is not used up."""

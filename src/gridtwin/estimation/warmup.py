@@ -8,14 +8,21 @@ from typing import Any
 
 import numpy as np
 
-from gridtwin.estimation.compilation import record_signatures
+from gridtwin.estimation.area import Area
+from gridtwin.estimation.compilation import is_stage, record_signatures
 from gridtwin.estimation.estimator import Estimator
+from gridtwin.estimation.explanations import residuals
 from gridtwin.estimation.explanations.warmup import load_search_kernels
 from gridtwin.estimation.local import estimate_frames
+from gridtwin.estimation.network import islands
+from gridtwin.estimation.network.corrections import list_corrected_ties
 from gridtwin.estimation.network.layout import TIE_END_DTYPE
+from gridtwin.estimation.publication import deadbands, discounts, relaxation
+from gridtwin.estimation.solver import convergence, critical, products, roots
 from gridtwin.model.frame import BREAKER_EVIDENCE_DTYPE, EXCLUDED_DTYPE, QUANTITY_DTYPE, Frame
 from gridtwin.model.grid import Branches, Buses, Generators, Grid, Substations
 from gridtwin.model.sensors import SensorKind, Sensors
+from gridtwin.model.state import create_unknown_state
 from gridtwin.model.system import Breakers, Partition, Quantities, System
 from gridtwin.model.tables import create_filled_table
 
@@ -45,6 +52,37 @@ def _create_system() -> System:
     )
 
 
+def _call_fault_kernels(area: Area) -> None:
+    """Call, after a clean attempt, the kernels that only faulty readings need."""
+    tables, context, structure = area.tables, area.context, area.solver.structure
+    tie_table, errors, state = (
+        np.zeros(2, TIE_END_DTYPE),
+        np.zeros(len(tables.rows)),
+        create_unknown_state(*area.row_counts),
+    )
+    residuals.score_rows(tables, context.scores)
+    residuals.mark_outliers(tables, structure, False)
+    residuals.retest_outliers(tables, 0)
+    residuals.readmit_returned_readings(tables, 0)
+    residuals.corroborate_currents(tables, structure, False)
+    relaxation.count_evidence(tables, tie_table)
+    relaxation.count_undetermined_rows(tables)
+    relaxation.exclude_weak_rows(tables)
+    relaxation.relax_unmeasured_branches(tables, np.zeros(1, np.bool_))
+    discounts.withhold_discounted_values(tables, 1.0, state.buses, state.branches)
+    deadbands.cover_shared_lag(tables, structure, context.quantity_map, context.deadbands, 0.0)
+    islands.exclude_stopped_sources(tables, context.components, np.zeros((0, 2), np.int64), 0)
+    list_corrected_ties(tables, 0)
+    critical.add_critical_errors(tables, structure, errors)
+    critical.mark_dependent_rows(tables, structure, errors)
+    products.compute_covariance_product(structure, errors)
+    roots.find_unstable_bus(tables, structure)
+    roots.mark_low_buses(tables, np.zeros(1, np.bool_))
+    convergence.drop_diverging_rows(tables, 1.0)
+    convergence.mark_unexplained_buses(tables, context.scores, 1.0)
+    area.create_checkpoint()
+
+
 def call_kernels() -> None:
     system = _create_system()
     quantities = np.zeros(1, QUANTITY_DTYPE)
@@ -55,7 +93,7 @@ def call_kernels() -> None:
     estimate_frames(system, [frame, frame], 1, estimator, is_live=True)
     evidence = {index: estimator.get_area(index).collect_evidence() for index in range(2)}
     load_search_kernels(system, evidence, estimator.get_area(0).tables)
-    estimator.get_area(0).load_fault_kernels(np.zeros(2, TIE_END_DTYPE))
+    _call_fault_kernels(estimator.get_area(0))
 
 
 @cache
@@ -72,4 +110,6 @@ def fill_kernel_cache(process_count: int) -> None:
     """Compile the kernels in `process_count` forked processes. The caller must have no other threads."""
     _pending[:] = record_signatures(call_kernels).items()
     with ProcessPoolExecutor(process_count, multiprocessing.get_context("fork")) as executor:
-        list(executor.map(_compile_pending, range(len(_pending))))
+        for are_stages in (False, True):  # A stage would compile its missing kernels one by one.
+            indices = [index for index, (kernel, _) in enumerate(_pending) if is_stage(kernel) == are_stages]
+            list(executor.map(_compile_pending, indices))

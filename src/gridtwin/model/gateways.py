@@ -10,6 +10,7 @@ import numpy as np
 from gridtwin.arrays import ByteArray, FloatArray, Int64Array, RecordArray
 from gridtwin.jit import compile_leaf_kernel
 from gridtwin.model.sensors import MAX_READING_AGE_US
+from gridtwin.structs import Struct, define_struct
 
 DELIVERY_ALLOWANCE_US = 350_000
 """Derived: the slowest link of the field conditions takes 300 ms, and a clock may be 50 ms off."""
@@ -56,15 +57,43 @@ def classify_gateway(age_us: int, interval_us: int) -> int:
 _classify_gateway = compile_leaf_kernel(classify_gateway)
 
 
+@define_struct
+class GatewayMonitor(Struct):
+    """Follows a fixed list of gateways. An undeclared flush interval is the longest recent advance of the reports."""
+
+    interval_us: Int64Array
+    status: ByteArray
+    max_interval_us: int
+    has_current_gateway: bool
+    _cadences: RecordArray
+    _time_us: int
+    _elapsed_us: int
+
+    def __init__(self, declared_interval_s: FloatArray) -> None:
+        self._cadences = np.zeros(len(declared_interval_s), _CADENCE_DTYPE)
+        self._cadences["declared_interval_us"] = np.nan_to_num(declared_interval_s) * 1e6
+        self._cadences["previous_max_advance_us"] = MAX_UNDECLARED_INTERVAL_US
+        self.interval_us = np.zeros(len(declared_interval_s), np.int64)
+        self.status = np.full(len(declared_interval_s), GatewayStatus.EXPIRED, np.uint8)
+
+    def adopt_intervals(self, interval_us: Int64Array) -> None:
+        """Continue from the intervals that another monitor has measured, instead of MAX_UNDECLARED_INTERVAL_US."""
+        self._cadences["previous_max_advance_us"] = self.interval_us[:] = interval_us
+        self.max_interval_us = int(interval_us.max(initial=0))
+
+    def update_status(self, time_us: int, age_us: RecordArray) -> None:
+        update_statuses(self, time_us, np.array(age_us, np.int32))
+
+
 @compile_leaf_kernel
-def _update_cadences(
-    cadences: RecordArray,
-    age_us: RecordArray,
-    time_us: int,
-    is_stalled: bool,
-    interval_us: Int64Array,
-    status: ByteArray,
-) -> None:
+def update_statuses(monitor: GatewayMonitor, time_us: int, age_us: RecordArray) -> None:
+    """`age_us` is, for each gateway, `time_us` minus the event time up to which it has reported."""
+    cadences, interval_us, status = monitor._cadences, monitor.interval_us, monitor.status
+    elapsed_us = time_us - monitor._time_us if monitor._time_us else 0
+    # The advance across a stall of the caller, as in a failover, spans several flushes.
+    is_stalled = elapsed_us > max(DELIVERY_ALLOWANCE_US, 2 * monitor._elapsed_us)
+    monitor._time_us, monitor._elapsed_us = time_us, elapsed_us
+    monitor.max_interval_us, monitor.has_current_gateway = 0, False
     for index in range(len(cadences)):
         cadence, until_us = cadences[index], time_us - age_us[index]
         advance_us, cadence["reported_until_us"] = until_us - cadence["reported_until_us"], until_us
@@ -77,27 +106,5 @@ def _update_cadences(
         observed_us = max(cadence["max_advance_us"], cadence["previous_max_advance_us"])
         interval_us[index] = cadence["declared_interval_us"] or min(observed_us, MAX_UNDECLARED_INTERVAL_US)
         status[index] = _classify_gateway(age_us[index], interval_us[index])
-
-
-class GatewayMonitor:
-    """Follows a fixed list of gateways. An undeclared flush interval is the longest recent advance of the reports."""
-
-    def __init__(self, declared_interval_s: FloatArray) -> None:
-        self._cadences = np.zeros(len(declared_interval_s), _CADENCE_DTYPE)
-        self._cadences["declared_interval_us"] = np.nan_to_num(declared_interval_s) * 1e6
-        self._cadences["previous_max_advance_us"] = MAX_UNDECLARED_INTERVAL_US
-        self._time_us = self._elapsed_us = 0
-        self.interval_us: Int64Array = np.zeros(len(declared_interval_s), np.int64)
-        self.status: ByteArray = np.full(len(declared_interval_s), GatewayStatus.EXPIRED, np.uint8)
-
-    def adopt_intervals(self, interval_us: Int64Array) -> None:
-        """Continue from the intervals that another monitor has measured, instead of MAX_UNDECLARED_INTERVAL_US."""
-        self._cadences["previous_max_advance_us"] = self.interval_us[:] = interval_us
-
-    def update_status(self, time_us: int, age_us: RecordArray) -> None:
-        """`age_us` is, for each gateway, `time_us` minus the event time up to which it has reported."""
-        elapsed_us = time_us - self._time_us if self._time_us else 0
-        # The advance across a stall of the caller, as in a failover, spans several flushes.
-        is_stalled = elapsed_us > max(DELIVERY_ALLOWANCE_US, 2 * self._elapsed_us)
-        self._time_us, self._elapsed_us = time_us, elapsed_us
-        _update_cadences(self._cadences, np.array(age_us, np.int32), time_us, is_stalled, self.interval_us, self.status)
+        monitor.max_interval_us = max(monitor.max_interval_us, interval_us[index])
+        monitor.has_current_gateway |= status[index] == GatewayStatus.CURRENT.value

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass
-from typing import Protocol
+from typing import Final, Protocol
 
 import numpy as np
 
@@ -14,6 +14,7 @@ from gridtwin.model.sensors import SensorKind
 from gridtwin.model.system import System
 from gridtwin.model.tables import select_rows
 from gridtwin.model.validation import compute_unit_scales
+from gridtwin.structs import Struct, define_struct
 
 
 class Boundary:
@@ -68,24 +69,28 @@ class Boundary:
         return np.union1d(self.slot_variable[slots], self.slot_variable[self.far_slot[slots]]).astype(np.int32)
 
 
-class BoundaryBlock:
+@define_struct
+class BoundaryBlock(Struct):
     """What an area, or a subtree of areas, exchanges about its n boundary unknowns (two per bus).
 
     Matrices are packed upper triangles, by row. Unknowns are differences from a base that all areas share.
     """
 
+    variables: IndexArray
+    side_length: Final[int]
+    information: FloatArray
+    """Input: right-hand sides (SIDE_COUNT, n), the Schur complement, and its largest original diagonal entry."""
+    result: FloatArray
+    """Output: solutions (SIDE_COUNT, n) and the covariance."""
+    needs_covariance: bool
+    """Input: the covariance in `result` is out of date. Otherwise the solver may leave it as it is."""
+    has_new_covariance: bool
+
     def __init__(self, variables: IndexArray) -> None:
-        self.variables = variables
         size = 2 * len(variables)
-        self.side_length = SIDE_COUNT * size
+        self.variables, self.side_length = np.ascontiguousarray(variables, np.int32), SIDE_COUNT * size
         length = self.side_length + size * (size + 1) // 2
-        self.information: FloatArray = np.zeros(length + 1)
-        """Input: right-hand sides (SIDE_COUNT, n), the Schur complement, and its largest original diagonal entry."""
-        self.result: FloatArray = np.zeros(length)
-        """Output: solutions (SIDE_COUNT, n) and the covariance."""
-        self.needs_covariance = True
-        """Input: the covariance in `result` is out of date. Otherwise the solver may leave it as it is."""
-        self.has_new_covariance = False
+        self.information, self.result, self.needs_covariance = np.zeros(length + 1), np.zeros(length), True
 
 
 @dataclass(frozen=True)

@@ -10,12 +10,16 @@ See journal/noise-bursts.md.
 """
 
 import math
-from dataclasses import replace
 
 import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray, RecordArray
-from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline, widen_integer
+from gridtwin.estimation.compilation import (
+    compile_entry,
+    compile_helper,
+    compile_inline,
+    widen_integer,
+)
 from gridtwin.estimation.measurements.facts import revoke_step
 from gridtwin.estimation.measurements.tracks import (
     ANGLE,
@@ -58,7 +62,7 @@ from gridtwin.estimation.parameters import (
     STRONG_BURST_VARIANCE_RATIO,
     URGENT_SIGMAS,
 )
-from gridtwin.model.frame import QUANTITY_DTYPE, Frame, QuantityFlag
+from gridtwin.model.frame import QUANTITY_DTYPE, QuantityFlag
 from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.structs import Struct, define_struct
 
@@ -76,7 +80,10 @@ SUMMARY_DTYPE = np.dtype([("value", "f4"), ("variance", "f4")])
 
 
 @define_struct
-class FilterArrays(Struct):
+class BurstFilter(Struct):
+    """Follows one area's quantities from frame to frame."""
+
+    tables: Tables
     quantity_map: RecordArray
     tracks: RecordArray
     summaries: RecordArray
@@ -90,6 +97,26 @@ class FilterArrays(Struct):
     noisy_times_s: FloatArray
     """For each gateway, the recent integral of the share of its readings that are noisy."""
     workspace: FloatArray
+    filtered: RecordArray
+    """The latest frame's quantities with the noisy readings replaced, if there are any."""
+    as_of_us: int = 0
+
+
+def create_filter(tables: Tables, quantity_map: RecordArray, gateway_count: int) -> BurstFilter:
+    members = np.argsort(quantity_map["gateway"], kind="stable").astype(np.uint32)
+    return BurstFilter(
+        tables,
+        quantity_map,
+        tracks=create_tracks(tables, quantity_map[members]),
+        summaries=np.zeros(len(quantity_map), SUMMARY_DTYPE),
+        member_start=np.searchsorted(quantity_map["gateway"][members], np.arange(gateway_count + 1)).astype(np.int32),
+        members=members,
+        is_active=np.zeros(gateway_count, np.bool_),
+        step_counts=np.zeros((gateway_count, 2)),
+        noisy_times_s=np.zeros(gateway_count),
+        workspace=np.zeros((3, PERIOD_COUNT, STATE_COUNT)),
+        filtered=np.empty(len(quantity_map), QUANTITY_DTYPE),
+    )
 
 
 @compile_inline
@@ -279,18 +306,14 @@ def _get_burst_odds(step_counts: FloatArray, gateway: int) -> float:
 
 @compile_entry
 def filter_quantities(
-    tables: Tables,
-    arrays: FilterArrays,
-    quantities: RecordArray,
-    gateway_age_us: RecordArray,
-    times_us: tuple[int, int],
-    filtered: RecordArray,
+    arrays: BurstFilter, quantities: RecordArray, gateway_age_us: RecordArray, as_of_us: int
 ) -> tuple[bool, bool]:
-    """Add `quantities` to the tracks. `times_us` are the as-of time, and the time since the previous frame.
+    """Add `quantities` to the tracks.
 
     Return whether any reading is noisy, in which case `filtered` is set, and whether one had passed as a step.
     """
-    (as_of_us, elapsed_us), step_counts = times_us, arrays.step_counts
+    tables, step_counts, filtered = arrays.tables, arrays.step_counts, arrays.filtered
+    elapsed_us, arrays.as_of_us = abs(as_of_us - arrays.as_of_us), as_of_us
     decay, is_filtered, has_revoked_step = math.exp(-1e-6 * elapsed_us / STEP_COUNT_TIME_S), False, False
     noise_decay = math.exp(-1e-6 * elapsed_us / (3 * PERSISTENT_NOISE_S))
     for gateway in range(len(step_counts)):
@@ -328,31 +351,3 @@ def filter_quantities(
                 _filter_quantity(tables, track, arrays.quantity_map[index].row, filtered[index], as_of_us)
                 has_revoked_step |= _revoke_noisy_step(tables, track, arrays.quantity_map[index], filtered[index].value)
     return is_filtered, has_revoked_step
-
-
-class BurstFilter:
-    """Follows one area's quantities from frame to frame."""
-
-    def __init__(self, tables: Tables, quantity_map: RecordArray, gateway_count: int) -> None:
-        self._tables, self._as_of_us = tables, 0
-        members = np.argsort(quantity_map["gateway"], kind="stable").astype(np.uint32)
-        self.arrays = FilterArrays(
-            quantity_map,
-            create_tracks(tables, quantity_map[members]),
-            np.zeros(len(quantity_map), SUMMARY_DTYPE),
-            np.searchsorted(quantity_map["gateway"][members], np.arange(gateway_count + 1)).astype(np.int32),
-            members,
-            np.zeros(gateway_count, np.bool_),
-            np.zeros((gateway_count, 2)),
-            np.zeros(gateway_count),
-            np.zeros((3, PERIOD_COUNT, STATE_COUNT)),
-        )
-
-    def filter_frame(self, frame: Frame, as_of_us: int) -> tuple[Frame, bool]:
-        """Return `frame` with its noisy readings replaced, and whether an earlier step has turned out to be noise."""
-        times_us, self._as_of_us = (as_of_us, abs(as_of_us - self._as_of_us)), as_of_us
-        filtered = np.empty(len(frame.quantities), QUANTITY_DTYPE)
-        is_filtered, has_revoked_step = filter_quantities(
-            self._tables, self.arrays, frame.quantities, frame.gateway_age_us, times_us, filtered
-        )
-        return replace(frame, quantities=filtered) if is_filtered else frame, has_revoked_step

@@ -7,7 +7,10 @@ one by one. So the tests use the order of the readings: which of them came after
 import numpy as np
 
 from gridtwin.arrays import BoolArray, IndexArray, RecordArray
-from gridtwin.estimation.compilation import compile_entry
+from gridtwin.estimation.compilation import (
+    compile_entry,
+    compile_helper,
+)
 from gridtwin.estimation.network.layout import DEAD, Tables
 from gridtwin.estimation.parameters import (
     EVENT_SPREAD_US,
@@ -20,6 +23,7 @@ from gridtwin.estimation.parameters import (
     STEP_MEMORY_US,
 )
 from gridtwin.model.frame import QuantityFlag, RejectionReason
+from gridtwin.structs import Struct, define_struct
 
 _ZERO, _ON_CHANGE = int(QuantityFlag.ZERO), int(QuantityFlag.ON_CHANGE)
 _OUTVOTED, _DISPUTED = int(RejectionReason.OUTVOTED), int(RejectionReason.DISPUTED)
@@ -38,7 +42,7 @@ _GATEWAY_DTYPE = np.dtype(
 )
 
 
-@compile_entry
+@compile_helper
 def _count_signatures(
     tables: Tables, quantity_map: RecordArray, as_of_us: int, samples: RecordArray, gateways: RecordArray
 ) -> bool:
@@ -79,18 +83,22 @@ def _count_signatures(
     return True
 
 
-class FailureDetector:
+@define_struct
+class FailureDetector(Struct):
+    has_failed: BoolArray
+    gateways: RecordArray
+    _tables: Tables
+    _quantity_map: RecordArray
+    _gateway_sensor_start: IndexArray
+    _samples: RecordArray
+    _has_only_zeros: BoolArray
+
     def __init__(self, tables: Tables, quantity_map: RecordArray, gateway_sensor_start: IndexArray) -> None:
         self._tables, self._quantity_map, self._gateway_sensor_start = tables, quantity_map, gateway_sensor_start
         self._samples = np.zeros(len(quantity_map), _SAMPLE_DTYPE)
-        self._gateways = np.zeros(len(gateway_sensor_start) - 1, _GATEWAY_DTYPE)
-        self.has_failed: BoolArray = np.zeros(len(self._gateways), np.bool_)
-        self._has_only_zeros: BoolArray = np.zeros_like(self.has_failed)
-
-    @property
-    def is_frozen(self) -> BoolArray:
-        """A writable view of which gateways have been found frozen."""
-        return self._gateways["is_frozen"]
+        self.gateways = np.zeros(len(gateway_sensor_start) - 1, _GATEWAY_DTYPE)
+        self.has_failed = np.zeros(len(self.gateways), np.bool_)
+        self._has_only_zeros = np.zeros_like(self.has_failed)
 
     def find_unreliable_gateways(self) -> BoolArray:
         """Return `has_failed` without the gateways whose only sign of it is the zeros of de-energized buses."""
@@ -98,32 +106,37 @@ class FailureDetector:
             return self.has_failed
         is_dead = self._tables.buses["energization"][self._tables.history["bus"][self._quantity_map["row"]]] == DEAD
         is_zero = self._tables.facts["flags"][self._quantity_map["row"]] & _ZERO != 0
-        is_explained = np.bincount(self._quantity_map["gateway"], is_zero & ~is_dead, len(self._gateways)) == 0
+        is_explained = np.bincount(self._quantity_map["gateway"], is_zero & ~is_dead, len(self.gateways)) == 0
         return np.asarray(self.has_failed & ~(self._has_only_zeros & is_explained))
 
-    def update_failures(self, excluded: RecordArray, as_of_us: int) -> bool:
-        """Call this after recording a frame's facts. Return whether `has_failed` has changed."""
-        has_failed, gateways = self._find_discordant_gateways(excluded), self._gateways
-        if _count_signatures(self._tables, self._quantity_map, as_of_us, self._samples, gateways):
-            min_counts = np.maximum(MIN_REPEAT_COUNT, MIN_REPEAT_SHARE * gateways["periodic_count"])
-            is_frozen = gateways["is_frozen"] = gateways["repeat_count"] >= min_counts
-            # Repeats in other gateways too show a feed without noise, or with coarse steps.
-            repeat_count, count = (gateways[name][~is_frozen].sum() for name in ("any_repeat_count", "periodic_count"))
-            if (
-                repeat_count <= MAX_CHANCE_REPEAT_SHARE * count
-                and np.count_nonzero(is_frozen) <= (len(gateways) + 1) // 2
-            ):
-                has_failed |= is_frozen
-        self._has_only_zeros = (gateways["zero_step_count"] >= MIN_ZERO_STEP_COUNT) & ~has_failed
-        has_failed |= self._has_only_zeros
-        previous, self.has_failed = self.has_failed, has_failed
-        return previous.tobytes() != has_failed.tobytes()
 
-    def _find_discordant_gateways(self, excluded: RecordArray) -> BoolArray:
-        """Return the gateways in which the vote among redundant sensors has excluded many."""
-        if len(excluded) < MIN_DISCORDANT_COUNT:
-            return np.zeros(len(self._gateways), np.bool_)
-        is_loser = (excluded["reason"] == _OUTVOTED) | (excluded["reason"] == _DISPUTED)
-        counts = np.diff(np.searchsorted(excluded["sensor_index"][is_loser], self._gateway_sensor_start))
-        min_counts = np.maximum(MIN_DISCORDANT_COUNT, MIN_DISCORDANT_SHARE * np.diff(self._gateway_sensor_start))
-        return np.asarray(counts >= min_counts)
+@compile_helper
+def _find_frozen_gateways(gateways: RecordArray) -> bool:
+    """Set `is_frozen`. Return False if repeats in other gateways too show a feed without noise, or coarse steps."""
+    repeat_count = periodic_count = frozen_count = 0
+    for gateway in gateways:
+        gateway.is_frozen = gateway.repeat_count >= max(MIN_REPEAT_COUNT, MIN_REPEAT_SHARE * gateway.periodic_count)
+        frozen_count += gateway.is_frozen
+        repeat_count += 0 if gateway.is_frozen else gateway.any_repeat_count
+        periodic_count += 0 if gateway.is_frozen else gateway.periodic_count
+    return repeat_count <= MAX_CHANCE_REPEAT_SHARE * periodic_count and frozen_count <= (len(gateways) + 1) // 2
+
+
+@compile_entry
+def update_failures(detector: FailureDetector, excluded: RecordArray, as_of_us: int) -> bool:
+    """Call this after recording a frame's facts. Return whether `has_failed` has changed."""
+    gateways, sensor_start, is_changed, cursor = detector.gateways, detector._gateway_sensor_start, False, 0
+    has_signature = _count_signatures(detector._tables, detector._quantity_map, as_of_us, detector._samples, gateways)
+    is_freeze_credible = has_signature and _find_frozen_gateways(gateways)
+    for index in range(len(gateways)):
+        loser_count, sensor_count = 0, sensor_start[index + 1] - sensor_start[index]
+        while cursor < len(excluded) and excluded[cursor].sensor_index < sensor_start[index + 1]:
+            loser_count += excluded[cursor].reason in (_OUTVOTED, _DISPUTED)
+            cursor += 1
+        has_failed = loser_count >= max(MIN_DISCORDANT_COUNT, MIN_DISCORDANT_SHARE * sensor_count)
+        has_failed |= is_freeze_credible and gateways[index].is_frozen
+        detector._has_only_zeros[index] = gateways[index].zero_step_count >= MIN_ZERO_STEP_COUNT and not has_failed
+        has_failed |= detector._has_only_zeros[index]
+        is_changed |= has_failed != detector.has_failed[index]
+        detector.has_failed[index] = has_failed
+    return is_changed

@@ -69,3 +69,11 @@ def set_own_corrections(tables: Tables, corrections: RecordArray, shunt_correcti
     for index in range(tables.own_count):
         bus = tables.buses[index]
         bus.shunt = bus.nominal_shunt + shunt_corrections[index]
+
+
+@compile_entry
+def has_corrected_tie(tables: Tables) -> bool:
+    is_found = False
+    for index in tables.tie_ends:
+        is_found |= is_correction_set(tables.branches[index // 2].applied)
+    return is_found

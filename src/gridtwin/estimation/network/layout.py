@@ -8,7 +8,7 @@ bus at the far end of a tie. A *link* is the voltage mismatch across a branch, g
 it is zero if the branch is closed. Branch b has the ends 2b (from) and 2b + 1 (to).
 """
 
-from typing import Final
+from typing import Final, TypeAlias
 
 import numpy as np
 
@@ -431,6 +431,8 @@ class Structure(Struct):
     Variables are numbered in elimination order, boundary buses last. A block is a row-major 2x2 matrix.
     """
 
+    identifier: Final[int]
+    """Unique in the process."""
     interior_count: Final[int]
     element_count: Final[int]
     variable_slot: IndexArray
@@ -459,3 +461,7 @@ class Structure(Struct):
     """For each variable, the largest gain entry that is cancelled in its pivot."""
     unit: FloatArray
     """Scratch for one column."""
+
+
+StateTables: TypeAlias = tuple[RecordArray, RecordArray, RecordArray, RecordArray]
+"""An area's `State.buses`, `energized`, `branches` and `breakers`, as kernels take them."""

@@ -5,20 +5,29 @@ reading must never refute the operation.
 """
 
 import math
-from dataclasses import replace
+from typing import Final
 
 import numpy as np
 
 from gridtwin.arrays import BoolArray, RecordArray
 from gridtwin.estimation.alignment.parameters import CLOCK_TOLERANCE_US
-from gridtwin.estimation.compilation import compile_entry, compile_helper, widen_integer
+from gridtwin.estimation.compilation import (
+    compile_allocating,
+    compile_entry,
+    compile_helper,
+    compile_inline,
+    compile_stage,
+    widen_integer,
+)
 from gridtwin.estimation.measurements.readings import MIN_VOLTAGE_PU, SIGNIFICANT_SIGMAS
 from gridtwin.estimation.network.breakers import get_estimated_flow, is_refuted
 from gridtwin.estimation.network.layout import BOTH_CLOSED, CLOSED, LIVE, OPEN, UNREPORTED, Tables
 from gridtwin.estimation.parameters import EVENT_SPREAD_US
-from gridtwin.model.frame import NO_AGE_US, Evidence, Frame
+from gridtwin.estimation.publication.label_rules import withhold_value
+from gridtwin.model.frame import BREAKER_EVIDENCE_DTYPE, NO_AGE_US, QUANTITY_DTYPE, Evidence
 from gridtwin.model.sensors import MAX_READING_AGE_US
-from gridtwin.model.state import Label, Reason, State
+from gridtwin.model.state import Label, Reason
+from gridtwin.structs import Struct, define_struct
 
 BREAKER_HISTORY_DTYPE = np.dtype([("changed_at_us", "i8"), ("position", "u1")], align=True)
 """The latest usable position, and the time at which it was first reported; 0 if that is unknown."""
@@ -33,18 +42,55 @@ BUS_HISTORY_DTYPE = np.dtype(
 TIE_TIME_PERIOD_MS = 65_535
 """A tie record has a time modulo this, plus 1. The period exceeds the greatest age of a reading."""
 _FRESH, _OVERRIDE = int(Evidence.FRESH), int(Evidence.OVERRIDE)
+_UNKNOWN, _TOPOLOGY_UNKNOWN = int(Label.UNKNOWN), int(Reason.TOPOLOGY_UNKNOWN)
+
+
+@define_struct
+class OperationHistory(Struct):
+    tables: Tables
+    quantity_map: RecordArray
+    max_age_us: Final[int]
+    """The greatest age at which any reading of the grid counts."""
+    breakers: RecordArray
+    buses: RecordArray
+    reported: RecordArray
+    """The latest frame's breakers, with the age of every operation that a reading may precede."""
+    quantities: RecordArray
+    """The result of `filter_frame`."""
+    has_new_operation: bool = False
+    """Whether an operation has been recorded since the caller last cleared this."""
+    has_restoration: bool = False
+    has_estimate: bool = False
+    has_missed_opening: bool = False
+
+    def record_generator_starts(self, starts: list[tuple[int, int]]) -> None:
+        """Like a closing, a start may have energized its bus. `starts` are pairs of a bus and a time."""
+        for index, time_us in starts:
+            bus, is_live = self.buses[index], self.tables.buses["energization"][index] == LIVE
+            if not (is_live and bus["dead_until_us"] < time_us - EVENT_SPREAD_US):
+                bus["restored_at_us"] = max(bus["restored_at_us"], time_us)
+
+
+def create_history(tables: Tables, quantity_map: RecordArray, breaker_count: int, max_age_us: int) -> OperationHistory:
+    return OperationHistory(
+        tables,
+        quantity_map,
+        max_age_us,
+        breakers=np.zeros(breaker_count, BREAKER_HISTORY_DTYPE),
+        buses=np.zeros(tables.own_count, BUS_HISTORY_DTYPE),
+        reported=np.zeros(breaker_count, BREAKER_EVIDENCE_DTYPE),
+        quantities=np.empty(len(quantity_map), QUANTITY_DTYPE),
+    )
 
 
 @compile_entry
-def _extend_change_ages(breakers: RecordArray, history: RecordArray, as_of_us: int, max_age_us: int) -> bool:
-    """Add `breakers` to `history`, and give them the ages of all operations of the last `max_age_us`.
-
-    Return whether any operation is new.
-    """
-    has_new = False
+def record_operations(history: OperationHistory, breakers: RecordArray, as_of_us: int) -> None:
+    """Add a frame's `breakers` to the history, and set `reported`."""
     for index in range(len(breakers)):
-        breaker, past = breakers[index], history[index]
-        past.changed_at_us *= 0 <= as_of_us - past.changed_at_us <= max_age_us
+        history.reported[index] = breakers[index]
+        breaker, past = history.reported[index], history.breakers[index]
+        known_us, was_closed = past.changed_at_us, past.position == CLOSED
+        past.changed_at_us *= 0 <= as_of_us - past.changed_at_us <= history.max_age_us
         if breaker.evidence not in (_FRESH, _OVERRIDE) or breaker.position not in (OPEN, CLOSED):
             continue
         previous_us = past.changed_at_us
@@ -55,19 +101,24 @@ def _extend_change_ages(breakers: RecordArray, history: RecordArray, as_of_us: i
         elif 0 < past.position != breaker.position:
             past.changed_at_us = as_of_us - breaker.evidence_age_us
         past.position = breaker.position
-        if past.changed_at_us > 0 and 0 <= as_of_us - past.changed_at_us <= max_age_us:
+        if past.changed_at_us > 0 and 0 <= as_of_us - past.changed_at_us <= history.max_age_us:
             breaker.change_age_us = as_of_us - past.changed_at_us
-            has_new |= past.changed_at_us != previous_us
+            history.has_new_operation |= past.changed_at_us != previous_us
+            has_operated = past.changed_at_us > known_us + EVENT_SPREAD_US
+            history.has_missed_opening |= has_operated and was_closed and not history.has_estimate
         else:
             past.changed_at_us = 0
-    return has_new
+    if history.has_missed_opening and not history.has_estimate:
+        for bus in history.buses:  # The energization of the starting state does not reflect that opening.
+            bus.dead_until_us = as_of_us
 
 
 @compile_entry
-def _restore_change_ages(ends: RecordArray, history: RecordArray, as_of_us: int) -> None:
-    for end in ends:
-        if end.breaker >= 0 and end.report == UNREPORTED and history[end.breaker].changed_at_us > 0:
-            end.change_age_us = as_of_us - history[end.breaker].changed_at_us
+def restore_change_ages(history: OperationHistory, as_of_us: int) -> None:
+    """Call this once the reports are loaded. An operation stays known although its report has expired."""
+    for end in history.tables.ends:
+        if end.report == UNREPORTED and end.breaker >= 0 and history.breakers[end.breaker].changed_at_us > 0:
+            end.change_age_us = as_of_us - history.breakers[end.breaker].changed_at_us
 
 
 @compile_helper
@@ -78,7 +129,7 @@ def _is_reported_open(end: RecordArray, breakers: RecordArray) -> bool:
     return bool(breaker.evidence in (_FRESH, _OVERRIDE) and breaker.position == OPEN)
 
 
-@compile_helper
+@compile_inline
 def _was_live(tables: Tables, buses: RecordArray, index: int, time_us: int) -> bool:
     """Return whether bus `index` has been live since before the event at `time_us`."""
     return bool(tables.buses[index].energization == LIVE and buses[index].dead_until_us < time_us - EVENT_SPREAD_US)
@@ -98,28 +149,21 @@ def _get_supply_time(
 
 
 @compile_entry
-def _spread_restorations(
-    tables: Tables,
-    buses: RecordArray,
-    breakers: RecordArray,
-    history: RecordArray,
-    tie_table: RecordArray,
-    times_us: tuple[int, int],
-    has_estimate: bool,
-) -> tuple[bool, bool]:
+def spread_restorations(operations: OperationHistory, tie_table: RecordArray, as_of_us: int) -> bool:
     """Spread the time of each closing over the connected buses that were not live before it.
 
-    `times_us` are the as-of time and the time of the oldest reading that may count. Return whether any bus has such a
-    time, and whether one of the area's rows of `tie_table` has changed.
+    Return whether one of the area's rows of `tie_table` has changed.
     """
-    ends, (as_of_us, oldest_us) = tables.ends, times_us
-    has_restoration, is_growing = False, True
+    tables, buses, breakers, history = operations.tables, operations.buses, operations.reported, operations.breakers
+    ends, oldest_us, has_estimate = tables.ends, as_of_us - operations.max_age_us, operations.has_estimate
+    has_restoration = is_growing = False
     for index in range(tables.own_count):
         bus = buses[index]
         if tables.buses[index].energization != LIVE and has_estimate:
             bus.dead_until_us = as_of_us
         bus.restored_at_us *= oldest_us <= bus.restored_at_us <= as_of_us
         has_restoration |= bus.restored_at_us > 0
+        is_growing |= not _was_live(tables, buses, index, oldest_us)
     while is_growing:
         is_growing = False
         for index in range(len(ends)):
@@ -143,16 +187,19 @@ def _spread_restorations(
         record, time_ms = tie_table[ends[index].tie_slot], (time_us // 1000 % TIE_TIME_PERIOD_MS + 1) * (time_us > 0)
         is_changed |= record.supply_time_ms != time_ms
         record.supply_time_ms = time_ms
-    return has_restoration, is_changed
+    operations.has_restoration = has_restoration
+    return is_changed
 
 
 @compile_entry
-def _remove_obsolete_zeros(
-    tables: Tables, quantity_map: RecordArray, buses: RecordArray, quantities: RecordArray, as_of_us: int
-) -> None:
-    """Remove from `quantities` the readings that show no voltage or power, and precede their bus's restoration."""
-    for index in range(len(quantity_map)):
-        quantity, target = quantities[index], quantity_map[index]
+def _remove_obsolete_zeros(history: OperationHistory, quantities: RecordArray, as_of_us: int) -> None:
+    """Copy `quantities` without the readings that show no voltage or power, and precede their bus's restoration."""
+    tables, buses = history.tables, history.buses
+    for bus in buses:
+        bus.has_obsolete_zero = False
+    for index in range(len(quantities)):
+        history.quantities[index] = quantities[index]
+        quantity, target = history.quantities[index], history.quantity_map[index]
         bus = buses[tables.history[target.row].bus]
         if as_of_us - quantity.newest_age_us > bus.restored_at_us + CLOCK_TOLERANCE_US:
             continue
@@ -165,7 +212,7 @@ def _remove_obsolete_zeros(
             quantity.value, quantity.sensor_count = math.nan, 0
 
 
-@compile_entry
+@compile_helper
 def _find_unconfirmed_buses(tables: Tables, buses: RecordArray, is_unconfirmed: BoolArray) -> None:
     """Mark the restored parts that have an obsolete zero voltage, and no reading or determined flow that shows life."""
     ends = tables.ends
@@ -189,70 +236,31 @@ def _find_unconfirmed_buses(tables: Tables, buses: RecordArray, is_unconfirmed: 
                     is_unconfirmed[end.bus], is_growing = not is_confirming, True
 
 
-class OperationHistory:
-    def __init__(self, tables: Tables, quantity_map: RecordArray, breaker_count: int, max_age_us: int) -> None:
-        """`max_age_us` is the greatest age at which any reading of the grid counts."""
-        self._tables, self._quantity_map, self._max_age_us = tables, quantity_map, max_age_us
-        self.breakers = np.zeros(breaker_count, BREAKER_HISTORY_DTYPE)
-        self.buses = np.zeros(tables.own_count, BUS_HISTORY_DTYPE)
-        self._has_restoration = self._has_estimate = self._has_missed_opening = False
-        self.has_new_operation = False
-        """Whether an operation has been recorded since the caller last cleared this."""
+@compile_stage
+def filter_frame(
+    history: OperationHistory, quantities: RecordArray, breakers: RecordArray, tie_table: RecordArray, as_of_us: int
+) -> bool:
+    """Record the operations. Return whether `history.quantities`, which lack obsolete zeros, replace `quantities`."""
+    record_operations(history, breakers, as_of_us)
+    spread_restorations(history, tie_table, as_of_us)
+    history.has_estimate = True
+    if history.has_restoration:
+        _remove_obsolete_zeros(history, quantities, as_of_us)
+    return history.has_restoration
 
-    def record_operations(self, frame: Frame, as_of_us: int) -> RecordArray:
-        """Return the frame's breakers, with the age of every operation that a reading may precede."""
-        breakers = frame.breakers.view(np.uint8).copy().view(frame.breakers.dtype)  # NumPy copies records slowly.
-        known = None if self._has_estimate else self.breakers.copy()
-        self.has_new_operation |= _extend_change_ages(breakers, self.breakers, as_of_us, self._max_age_us)
-        if known is not None:
-            has_operated = self.breakers["changed_at_us"] > known["changed_at_us"] + EVENT_SPREAD_US
-            self._has_missed_opening |= bool((has_operated & (known["position"] == CLOSED)).any())
-            if self._has_missed_opening:  # The energization of the starting state does not reflect that opening.
-                self.buses["dead_until_us"] = as_of_us
-        return breakers
 
-    def record_generator_starts(self, starts: list[tuple[int, int]]) -> None:
-        """Like a closing, a start may have energized its bus. `starts` are pairs of a bus and a time."""
-        for index, time_us in starts:
-            bus, is_live = self.buses[index], self._tables.buses["energization"][index] == LIVE
-            if not (is_live and bus["dead_until_us"] < time_us - EVENT_SPREAD_US):
-                bus["restored_at_us"] = max(bus["restored_at_us"], time_us)
-
-    def spread_restorations(self, breakers: RecordArray, as_of_us: int, tie_table: RecordArray) -> bool:
-        """Return whether that has changed what the area tells its neighbours."""
-        times_us = as_of_us, as_of_us - self._max_age_us
-        self._has_restoration, is_changed = _spread_restorations(
-            self._tables, self.buses, breakers, self.breakers, tie_table, times_us, self._has_estimate
-        )
-        return is_changed
-
-    def filter_frame(self, frame: Frame, as_of_us: int, tie_table: RecordArray) -> Frame:
-        """Return `frame` with the breakers of `record_operations`, and without obsolete zeros."""
-        breakers, quantities = self.record_operations(frame, as_of_us), frame.quantities
-        self.spread_restorations(breakers, as_of_us, tie_table)
-        self._has_estimate = True
-        if self._has_restoration:
-            quantities, self.buses["has_obsolete_zero"] = quantities.copy(), False
-            _remove_obsolete_zeros(self._tables, self._quantity_map, self.buses, quantities, as_of_us)
-        return replace(frame, quantities=quantities, breakers=breakers)
-
-    def restore_change_ages(self, as_of_us: int) -> None:
-        """Call this once the reports are loaded. An operation stays known although its report has expired."""
-        _restore_change_ages(self._tables.ends, self.breakers, as_of_us)
-
-    def withhold_unconfirmed_restorations(self, state: State) -> None:
-        """A closing may be false, so it shows no bus as live against the bus's last reading until a newer one does."""
-        if not (self._has_restoration and self.buses["has_obsolete_zero"].any()):
-            return
-        is_unconfirmed = np.zeros(len(self.buses), np.bool_)
-        _find_unconfirmed_buses(self._tables, self.buses, is_unconfirmed)
-        is_unconfirmed &= state.energized["value"] == 1
-        for table in (state.energized, state.buses[:, 0], state.buses[:, 1]):
-            table["label"][is_unconfirmed], table["reason"][is_unconfirmed] = Label.UNKNOWN, Reason.TOPOLOGY_UNKNOWN
-        voltages = state.buses[:, :2]
-        voltages["value"][is_unconfirmed] = voltages["sigma"][is_unconfirmed] = np.nan
-        voltages["flags"][is_unconfirmed] = state.energized["value"][is_unconfirmed] = 0
-
-    def load_fault_kernels(self, quantities: RecordArray) -> None:
-        _remove_obsolete_zeros(self._tables, self._quantity_map, self.buses, quantities.copy(), 0)
-        _find_unconfirmed_buses(self._tables, self.buses, np.zeros(len(self.buses), np.bool_))
+@compile_allocating
+def withhold_unconfirmed_restorations(history: OperationHistory, buses: RecordArray, energized: RecordArray) -> None:
+    """A closing may be false, so it shows no bus as live against the bus's last reading until a newer one does."""
+    has_obsolete_zero = False
+    for index in range(len(buses) if history.has_restoration else 0):
+        has_obsolete_zero |= history.buses[index].has_obsolete_zero
+    if not has_obsolete_zero:
+        return
+    is_unconfirmed = np.zeros(len(buses), np.bool_)
+    _find_unconfirmed_buses(history.tables, history.buses, is_unconfirmed)
+    for index in range(len(buses)):
+        if is_unconfirmed[index] and energized[index].value == 1:
+            energized[index].value, energized[index].label, energized[index].reason = 0, _UNKNOWN, _TOPOLOGY_UNKNOWN
+            for column in range(2):
+                withhold_value(buses[index, column], _TOPOLOGY_UNKNOWN)

@@ -160,3 +160,9 @@ def compute_voltage_ratio(slope: complex, offset: complex, magnitude: float, flo
     """Return V_far / V across a closed branch, or the no-load ratio where `flow` (P, Q) gives an implausible one."""
     drop = slope * complex(flow[0], -flow[1]) * (1 / (magnitude * magnitude))
     return offset + drop if abs(drop) < 1.2 * abs(offset) else offset
+
+
+@compile_entry
+def copy_point(source: FloatArray, target: FloatArray) -> None:
+    for slot in range(len(source)):
+        target[slot, 0], target[slot, 1] = source[slot, 0], source[slot, 1]

@@ -6,7 +6,7 @@ from typing import Final
 import numpy as np
 
 from gridtwin.arrays import FloatArray, IndexArray, Int64Array, RecordArray
-from gridtwin.estimation.compilation import compile_entry, compile_inline
+from gridtwin.estimation.compilation import compile_entry, compile_inline, make_unsigned
 from gridtwin.model.grid import get_end_buses
 from gridtwin.model.sensors import MAX_READING_AGE_US, SETTING_KINDS, SensorKind, compute_max_reading_age_us
 from gridtwin.model.system import System
@@ -112,18 +112,20 @@ def get_cell(buses: RecordArray, branches: RecordArray, cell: int) -> RecordArra
 
 
 @compile_entry
-def find_oldest_ages(index: CellIndex, quantities: RecordArray, ages_us: IndexArray) -> None:
-    """Write to `ages_us[hop_count]` the age of the oldest reading within `hop_count` branches of each bus."""
-    for bus in range(ages_us.shape[1]):
-        ages_us[0, bus] = 0
+def find_oldest_ages(
+    index: CellIndex, quantities: RecordArray, nearer_ages_us: IndexArray, ages_us: IndexArray
+) -> None:
+    """Write to `ages_us` the age of the oldest reading within HOP_COUNT branches of each bus. The other is scratch."""
+    for bus in range(len(ages_us)):
+        ages_us[bus] = 0
     for row in range(len(index.row_buses)):
         bus = index.row_buses[row]
         if bus != NO_ROW and math.isfinite(quantities[row].value):
-            ages_us[0, bus] = max(ages_us[0, bus], quantities[row].oldest_age_us)
-    for hop in range(HOP_COUNT):
-        for bus in range(ages_us.shape[1]):
-            ages_us[hop + 1, bus] = ages_us[hop, bus]
+            ages_us[make_unsigned(bus)] = max(ages_us[make_unsigned(bus)], quantities[row].oldest_age_us)
+    for _ in range(HOP_COUNT):
+        for bus in range(len(ages_us)):
+            nearer_ages_us[bus] = ages_us[bus]
         for branch in range(len(index.end_buses)):
-            for side in range(2):
-                bus, far_bus = index.end_buses[branch, side], index.end_buses[branch, 1 - side]
-                ages_us[hop + 1, bus] = max(ages_us[hop + 1, bus], ages_us[hop, far_bus])
+            first, second = make_unsigned(index.end_buses[branch, 0]), make_unsigned(index.end_buses[branch, 1])
+            ages_us[first] = max(ages_us[first], nearer_ages_us[second])
+            ages_us[second] = max(ages_us[second], nearer_ages_us[first])

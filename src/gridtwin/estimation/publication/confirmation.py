@@ -16,7 +16,10 @@ import math
 import numpy as np
 
 from gridtwin.arrays import IndexArray, Int64Array, RecordArray
-from gridtwin.estimation.compilation import compile_entry, compile_inline
+from gridtwin.estimation.compilation import (
+    compile_entry,
+    compile_inline,
+)
 from gridtwin.estimation.publication.cells import (
     ANGLE_COLUMN,
     CELLS_PER_ELEMENT,
@@ -29,6 +32,7 @@ from gridtwin.estimation.publication.cells import (
 from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.state import Reason, State
 from gridtwin.model.tables import find_rows
+from gridtwin.structs import Struct, define_struct
 
 COVERING_SIGMAS = 5.0
 """Derived: an alternative within this many sigmas leaves one for noise before the value is false."""
@@ -154,18 +158,68 @@ def _needs_record(past: RecordArray, cell: int, bus_cell_count: int) -> bool:
     return _compute_min_sigma(past, float(past["latest_value"])) > max(float(past["noise_sigma"]), harmless_sigma)
 
 
+@define_struct
+class ConfirmationHistory(Struct):
+    """What one area's live versions have published, for the rules 3 and 4."""
+
+    index: CellIndex
+    cells: RecordArray
+    as_of_us: int
+    has_doubt: bool
+    """Whether a checkpoint may need a record of any cell."""
+
+    def __init__(self, index: CellIndex, bus_keys: Int64Array, branch_keys: Int64Array) -> None:
+        self.index, self._bus_count, self.has_doubt = index, len(bus_keys), True
+        self._keys = np.concatenate([bus_keys, branch_keys]).astype(np.int64)
+        self.cells = np.zeros(len(index.cell_rows), _HISTORY_DTYPE)
+        self.cells["confirmed_value"] = self.cells["latest_value"] = np.nan
+        self.cells["held_share"], self.cells["noise_sigma"] = OLD_HELD_SIGMA_SHARE, np.inf
+
+    def encode_doubts(self) -> bytes:
+        if not self.has_doubt:
+            return b""
+        doubts = np.empty(len(self.cells), DOUBT_DTYPE)
+        return doubts[: _list_doubts(self.cells, self._keys, self._bus_count, self.as_of_us, doubts)].tobytes()
+
+    def adopt_history(self, state: State | None, encoded_doubts: bytes, as_of_us: int) -> None:
+        """Continue from the version of `as_of_us`, which another worker or model has published."""
+        history, doubts = self.cells, np.frombuffer(encoded_doubts, DOUBT_DTYPE)
+        if state is not None:
+            cells = np.concatenate([state.buses, state.branches[:, :CELLS_PER_ELEMENT]]).ravel()
+            history["confirmed_value"] = history["latest_value"] = cells["value"]
+            history["noise_sigma"] = np.where(cells["sigma"] > 0, cells["sigma"], np.inf)
+        is_on_branch, self.as_of_us = doubts["column"] >= CELLS_PER_ELEMENT, as_of_us
+        for is_selected, first, stop in ((~is_on_branch, 0, self._bus_count), (is_on_branch, self._bus_count, None)):
+            elements, is_found = find_rows(self._keys[first:stop], doubts["key"])
+            records = doubts[is_found & is_selected]
+            rows = (
+                CELLS_PER_ELEMENT * (first + elements[is_found & is_selected]) + records["column"] % CELLS_PER_ELEMENT
+            )
+            for name in ("confirmed_value", "noise_sigma", "held_sigma"):
+                history[name][rows] = records[name]
+            history["changed_at_us"][rows] = as_of_us - 1000 * records["change_age_ms"].astype(np.int64)
+            history["held_at_us"][rows] = as_of_us - 1000 * records["held_age_ms"].astype(np.int64)
+
+
 @compile_entry
-def _cover_history(
-    index: CellIndex,
+def cover_history(
+    confirmation: ConfirmationHistory,
     quantities: RecordArray,
-    state: tuple[RecordArray, RecordArray],
-    history: RecordArray,
+    buses: RecordArray,
+    branches: RecordArray,
     ages_us: IndexArray,
     as_of_us: int,
-    noise_growth: float,
-) -> bool:
-    """Return whether a checkpoint may need a record of any cell."""
-    (buses, branches), has_doubt = state, False
+) -> None:
+    """Add a live version's `buses` and `branches` to the history, and apply the rules 3 and 4 to them.
+
+    `quantities` are its frame's, and `ages_us` are of the oldest reading near each bus.
+    """
+    index, history, has_doubt = confirmation.index, confirmation.cells, False
+    elapsed_us, confirmation.as_of_us = as_of_us - confirmation.as_of_us, as_of_us
+    for cell in range(len(history) if elapsed_us < 0 else 0):  # The cluster's clock was corrected.
+        past = history[cell]
+        past.changed_at_us, past.held_at_us = min(past.changed_at_us, as_of_us), min(past.held_at_us, as_of_us)
+    noise_growth = 1 + NOISE_GROWTH_PER_S * 1e-6 * min(max(elapsed_us, 0), MAX_READING_AGE_US)
     for cell in range(len(history)):
         target, past, element = get_cell(buses, branches, cell), history[cell], cell // CELLS_PER_ELEMENT
         past.noise_sigma *= noise_growth
@@ -187,7 +241,7 @@ def _cover_history(
         if cell >= buses.size and row != NO_ROW and index.cell_rows[cell ^ _FAR_END] == NO_ROW:
             _raise_sigma(index, buses, branches, cell ^ _FAR_END, min_sigma)
         has_doubt |= _needs_record(past, cell, buses.size)
-    return has_doubt
+    confirmation.has_doubt = has_doubt
 
 
 @compile_entry
@@ -206,55 +260,3 @@ def _list_doubts(history: RecordArray, keys: Int64Array, bus_count: int, as_of_u
             doubt.change_age_ms = min((as_of_us - past.changed_at_us) // 1000, _MAX_STORED_AGE_MS)
             doubt.held_age_ms = min((as_of_us - past.held_at_us) // 1000, _MAX_STORED_AGE_MS)
     return count
-
-
-class ConfirmationHistory:
-    """What one area's live versions have published, for the rules 3 and 4."""
-
-    def __init__(self, index: CellIndex, bus_keys: Int64Array, branch_keys: Int64Array) -> None:
-        self._index, self._bus_count = index, len(bus_keys)
-        self._keys = np.concatenate([bus_keys, branch_keys]).astype(np.int64)
-        self._history = np.zeros(len(index.cell_rows), _HISTORY_DTYPE)
-        self._history["confirmed_value"] = self._history["latest_value"] = np.nan
-        self._history["held_share"] = OLD_HELD_SIGMA_SHARE
-        self._history["noise_sigma"], self._as_of_us = np.inf, 0
-        self._has_doubt = True
-
-    def widen_sigmas(self, state: State, quantities: RecordArray, oldest_ages_us: IndexArray, as_of_us: int) -> None:
-        """Add a live version's `state` to the history, and change it in place.
-
-        `quantities` are its frame's, and `oldest_ages_us` are of the readings near each bus.
-        """
-        elapsed_us, self._as_of_us = as_of_us - self._as_of_us, as_of_us
-        for name in ("changed_at_us", "held_at_us") if elapsed_us < 0 else ():  # The cluster's clock was corrected.
-            np.minimum(self._history[name], as_of_us, out=self._history[name])
-        growth = 1 + NOISE_GROWTH_PER_S * 1e-6 * min(max(elapsed_us, 0), MAX_READING_AGE_US)
-        tables = state.buses, state.branches
-        self._has_doubt = _cover_history(
-            self._index, quantities, tables, self._history, oldest_ages_us, as_of_us, growth
-        )
-
-    def encode_doubts(self) -> bytes:
-        if not self._has_doubt:
-            return b""
-        doubts = np.empty(len(self._history), DOUBT_DTYPE)
-        return doubts[: _list_doubts(self._history, self._keys, self._bus_count, self._as_of_us, doubts)].tobytes()
-
-    def adopt_history(self, state: State | None, encoded_doubts: bytes, as_of_us: int) -> None:
-        """Continue from the version of `as_of_us`, which another worker or model has published."""
-        history, doubts = self._history, np.frombuffer(encoded_doubts, DOUBT_DTYPE)
-        if state is not None:
-            cells = np.concatenate([state.buses, state.branches[:, :CELLS_PER_ELEMENT]]).ravel()
-            history["confirmed_value"] = history["latest_value"] = cells["value"]
-            history["noise_sigma"] = np.where(cells["sigma"] > 0, cells["sigma"], np.inf)
-        is_on_branch, self._as_of_us = doubts["column"] >= CELLS_PER_ELEMENT, as_of_us
-        for is_selected, first, stop in ((~is_on_branch, 0, self._bus_count), (is_on_branch, self._bus_count, None)):
-            elements, is_found = find_rows(self._keys[first:stop], doubts["key"])
-            records = doubts[is_found & is_selected]
-            rows = (
-                CELLS_PER_ELEMENT * (first + elements[is_found & is_selected]) + records["column"] % CELLS_PER_ELEMENT
-            )
-            for name in ("confirmed_value", "noise_sigma", "held_sigma"):
-                history[name][rows] = records[name]
-            history["changed_at_us"][rows] = as_of_us - 1000 * records["change_age_ms"].astype(np.int64)
-            history["held_at_us"][rows] = as_of_us - 1000 * records["held_age_ms"].astype(np.int64)

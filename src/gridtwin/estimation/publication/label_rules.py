@@ -10,7 +10,7 @@ import numpy as np
 
 from gridtwin.arrays import RecordArray
 from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline, widen_integer
-from gridtwin.estimation.network.layout import TIE_END_DTYPE, TIE_P_OBSERVED
+from gridtwin.estimation.network.layout import TIE_END_DTYPE, TIE_P_OBSERVED, StateTables
 from gridtwin.estimation.publication.cells import (
     CELLS_PER_ELEMENT,
     LOADING_COLUMN,
@@ -89,13 +89,19 @@ def _is_position_founded(breaker: RecordArray, report: RecordArray, max_age_us: 
 
 
 @compile_entry
-def _check_labels(
+def check_labels(
     index: CellIndex,
-    frame: tuple[RecordArray, RecordArray],
+    state: StateTables,
+    settings: RecordArray,
+    quantities: RecordArray,
+    reports: RecordArray,
     tie_table: RecordArray,
-    state: tuple[RecordArray, RecordArray, RecordArray, RecordArray, RecordArray],
 ) -> int:
-    (quantities, reports), (buses, energized, branches, breakers, settings), count = frame, state, 0
+    """Change `state` and its `settings` in place, and return the number of values that broke a rule.
+
+    `quantities`, with those of the settings, and `reports` are the frame's tables.
+    """
+    (buses, energized, branches, breakers), count = state, 0
     for row in range(len(breakers)):
         breaker, branch = breakers[row], index.breaker_branches[row]
         if breaker.label == _UNKNOWN:
@@ -134,12 +140,7 @@ def _check_labels(
     return count
 
 
-def enforce_label_rules(
-    index: CellIndex, state: State, quantities: RecordArray, reports: RecordArray, tie_table: RecordArray = _NO_TIES
-) -> int:
-    """Change `state` in place, and return the number of values that broke a rule.
-
-    `quantities`, with those of the settings, and `reports` are the frame's tables.
-    """
-    tables = state.buses, state.energized, state.branches, state.breakers, state.settings
-    return _check_labels(index, (quantities, reports), tie_table, tables)
+def enforce_label_rules(index: CellIndex, state: State, quantities: RecordArray, reports: RecordArray) -> int:
+    """Like `check_labels`, for the whole grid."""
+    tables = state.buses, state.energized, state.branches, state.breakers
+    return check_labels(index, tables, state.settings, quantities, reports, _NO_TIES)

@@ -12,12 +12,11 @@ from gridtwin.model.tables import select_rows
 class CurrentLoadings:
     def __init__(self, model: Branches, first_branch: int, branch_count: int) -> None:
         self._rows = np.flatnonzero(model.rating_voltage_pu[first_branch : first_branch + branch_count] >= 0)
+        self.has_current_ratings = len(self._rows) > 0
         self._model = select_rows(model, first_branch + self._rows)
 
     def write_loadings(self, tables: Tables, tie_table: RecordArray, buses: RecordArray, branches: RecordArray) -> None:
         """Replace the loadings by apparent power in `branches`. A current is unknown if its voltage is."""
-        if len(self._rows) == 0:
-            return
         ends, cells = tables.ends.reshape(-1, 2)[self._rows].T, branches[self._rows]
         voltage = buses[np.where(ends["is_own"], ends["bus"], ends["far_bus"]), 0]
         # A tie's far voltage is the neighbour's, and about as certain as the near one.

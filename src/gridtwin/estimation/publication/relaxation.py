@@ -10,8 +10,13 @@ import math
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, FloatArray, IndexArray, RecordArray
-from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_helper
+from gridtwin.arrays import BoolArray, FloatArray, IndexArray, Int64Array, RecordArray
+from gridtwin.estimation.compilation import (
+    compile_allocating,
+    compile_entry,
+    compile_helper,
+    compile_stage,
+)
 from gridtwin.estimation.measurements.readings import is_determined, is_observed, is_usable
 from gridtwin.estimation.network.breakers import is_decided
 from gridtwin.estimation.network.layout import LIVE, MODE_SERIES, MODE_SHORT, UNREPORTED, Structure, Tables
@@ -36,6 +41,7 @@ from gridtwin.estimation.parameters import (
 )
 from gridtwin.estimation.solver.sparse import multiply_covariance
 from gridtwin.model.sensors import MAX_READING_AGE_US
+from gridtwin.structs import Struct, define_struct
 
 
 @compile_helper
@@ -191,103 +197,163 @@ def count_undetermined_rows(tables: Tables) -> tuple[int, int]:
     return row_count, reading_count
 
 
-class Relaxation:
+@define_struct
+class Relaxation(Struct):
     """Keeps an area's branches relaxed over attempts, until their flows may have become determinable."""
 
-    def __init__(self, tables: Tables, gateway_count: int) -> None:
-        self._tables = tables
-        self._absent_at_us = np.zeros(gateway_count, np.int64)
-        self._last_absence_us = self._weak_at_us = self._absent_count = self._returned_at_us = 0
-        self.was_weak = False
-        """Whether branches are being relaxed as an outage ends. That recurs in many attempts, so each may
-        leave it to the next. Otherwise a relaxation gets its own round, and the values around it do not flicker."""
-        self.has_new_relaxation = False
-        """Whether a branch has been relaxed in this attempt."""
-        self._has_relaxed = self._is_retry_due = False
-        self._own_count = self._far_count = self._report_count = self._undetermined_count = 0
-        self._loaded_at_us = self._restored_at_us = self._changed_at_us = 0
-        self._timed_retry_at_us = 0
-        self._was_relaxed: BoolArray | None = None
-        """The branches that were restored for the present solve."""
+    was_weak: bool
+    """Whether branches are being relaxed as an outage ends. That recurs in many attempts, so each may
+    leave it to the next. Otherwise a relaxation gets its own round, and the values around it do not flicker."""
+    has_new_relaxation: bool
+    """Whether a branch has been relaxed in this attempt."""
+    _tables: Tables
+    _absent_at_us: Int64Array
+    _is_returning: BoolArray
+    _was_relaxed: BoolArray
+    """With `_is_timed_retry`, the branches that were restored for the present solve."""
+    _is_timed_retry: bool
+    _has_relaxed: bool
+    _is_retry_due: bool
+    _absent_count: int
+    _own_count: int
+    _far_count: int
+    _report_count: int
+    _undetermined_count: int
+    _last_absence_us: int
+    _weak_at_us: int
+    _returned_at_us: int
+    _loaded_at_us: int
+    _restored_at_us: int
+    _changed_at_us: int
+    _timed_retry_at_us: int
 
-    def relax_branches(self, tie_table: RecordArray, structure: Structure, are_variances_new: bool) -> bool:
-        """Relax the branches that the latest solve shows to be weak. Return whether there is any."""
-        was_relaxed, self._was_relaxed = self._was_relaxed, None
-        if not _mark_weak_branches(self._tables, structure, are_variances_new):
-            return False
-        is_relaxed = self._tables.branches["is_relaxed"]
-        if was_relaxed is not None and (is_relaxed & was_relaxed).any():
-            is_relaxed &= was_relaxed  # The others only seem weak in the solve with these branches' equations.
-        self._record_relaxation(tie_table)
-        return True
+    def __init__(self, tables: Tables, gateway_count: int) -> None:
+        self._tables, self._was_relaxed = tables, np.zeros(len(tables.branches), np.bool_)
+        self._absent_at_us, self._is_returning = np.zeros(gateway_count, np.int64), np.zeros(gateway_count, np.bool_)
 
     def relax_bus_branches(self, bus: int, tie_table: RecordArray) -> None:
         self._tables.branches["is_relaxed"][np.flatnonzero(self._tables.ends["bus"] == bus) // 2] = True
-        self._record_relaxation(tie_table)
+        _record_relaxation(self, tie_table)
 
-    def _record_relaxation(self, tie_table: RecordArray) -> None:
-        self._has_relaxed = self.has_new_relaxation = True
-        if not self._follows_timed_retry():
-            self._changed_at_us = self._loaded_at_us
-        self._report_count = int(np.count_nonzero(self._tables.ends["report"]))
-        self._own_count, self._far_count = count_evidence(self._tables, tie_table)
 
-    def restore_branches(self, as_of_us: int, tie_table: RecordArray, is_live: bool) -> bool:
-        """Call this after loading a frame. Return whether equations were restored, which requires screening."""
-        was_solve_final, self.has_new_relaxation = not self.has_new_relaxation, False
-        previous_us, self._loaded_at_us = self._loaded_at_us, as_of_us
-        self._weak_at_us = as_of_us if self._has_relaxed else self._weak_at_us
-        self.was_weak = as_of_us - self._weak_at_us < RETRY_INTERVAL_US
-        self.was_weak &= as_of_us - self._returned_at_us < RETURN_DURATION_US
-        if not self._has_relaxed:
-            return False
-        self._is_retry_due |= self._has_gained_evidence(tie_table, was_solve_final)
-        is_steady = is_live and as_of_us - self._changed_at_us > RETURN_DURATION_US
-        interval_us = STEADY_RETRY_INTERVAL_US if is_steady else RETRY_INTERVAL_US
-        if is_timed := as_of_us // interval_us != previous_us // interval_us and not self._is_retry_due:
-            self._timed_retry_at_us = as_of_us
-        is_too_soon = is_live and 0 <= as_of_us - self._restored_at_us < MIN_RESTORATION_INTERVAL_US
-        if is_timed or (self._is_retry_due and not is_too_soon):
-            self._was_relaxed = self._tables.branches["is_relaxed"].copy() if is_timed else None
-            self._restored_at_us, self._undetermined_count = as_of_us, 0
-            self._tables.branches["is_relaxed"] = self._has_relaxed = self._is_retry_due = False
-        return not self._has_relaxed
+@compile_entry
+def _keep_earlier_relaxations(branches: RecordArray, was_relaxed: BoolArray) -> None:
+    """If a restored branch is weak again, the others only seem weak in the solve with its equations."""
+    has_earlier = False
+    for index in range(len(branches)):
+        has_earlier |= branches[index].is_relaxed and was_relaxed[index]
+    for index in range(len(branches) if has_earlier else 0):
+        branches[index].is_relaxed &= was_relaxed[index]
 
-    def _follows_timed_retry(self) -> bool:
-        return self._loaded_at_us - self._timed_retry_at_us < 2 * MIN_RESTORATION_INTERVAL_US
 
-    def _has_gained_evidence(self, tie_table: RecordArray, was_solve_final: bool) -> bool:
-        """Return whether a report has returned, an undetermined row has a new reading, or fewer rows are undetermined.
+@compile_entry
+def _restore_equations(branches: RecordArray, was_relaxed: BoolArray) -> None:
+    for index in range(len(branches)):
+        was_relaxed[index], branches[index].is_relaxed = branches[index].is_relaxed, False
 
-        The last shows evidence in other areas. A reading of a row that is determined already cannot add to the rank.
-        """
-        previous = self._own_count, self._report_count, self._undetermined_count
-        undetermined_count, reading_count = count_undetermined_rows(self._tables)
-        self._own_count = count_evidence(self._tables, tie_table)[0]
-        self._report_count = int(np.count_nonzero(self._tables.ends["report"]))
-        self._undetermined_count = undetermined_count if was_solve_final else 0
-        has_new_reading = self._own_count > previous[0] and reading_count > 0
-        has_new_rank = undetermined_count < previous[2] and not self._follows_timed_retry()
-        return has_new_reading or has_new_rank or self._report_count > previous[1]
 
-    def relax_returning_gateways(self, as_of_us: int, gateway_age_us: IndexArray) -> None:
-        """Relax unmeasured branches in advance at gateways whose readings are still arriving after an outage."""
-        absent_count = int(np.count_nonzero(gateway_age_us > MAX_READING_AGE_US))
-        if absent_count < self._absent_count:
-            self._returned_at_us = as_of_us
-        self._absent_count = absent_count
-        if absent_count:
-            self._absent_at_us[gateway_age_us > MAX_READING_AGE_US] = self._last_absence_us = as_of_us
-        if as_of_us - self._last_absence_us < RETURN_DURATION_US:
-            is_returning = (as_of_us - self._absent_at_us < RETURN_DURATION_US) & (self._absent_at_us < as_of_us)
-            if is_returning.any() and relax_unmeasured_branches(self._tables, is_returning):
-                self._has_relaxed = self.was_weak = True
-                self._changed_at_us = as_of_us
+@compile_entry
+def _count_reports(tables: Tables) -> int:
+    count = 0
+    for end in tables.ends:
+        count += end.report != UNREPORTED
+    return count
 
-    def restore_ties(self, tie_table: RecordArray) -> None:
-        """Restore the ties if a neighbour has gained evidence; the other branches follow in the next attempt."""
-        if self._has_relaxed:
-            previous_count, self._far_count = self._far_count, count_evidence(self._tables, tie_table)[1]
-            if self._far_count > previous_count:
-                self._tables.branches["is_relaxed"] &= ~self._tables.branches["is_tie"]
-                self._is_retry_due = True
+
+@compile_stage
+def _follows_timed_retry(state: Relaxation) -> bool:
+    return state._loaded_at_us - state._timed_retry_at_us < 2 * MIN_RESTORATION_INTERVAL_US
+
+
+@compile_stage
+def _record_relaxation(state: Relaxation, tie_table: RecordArray) -> None:
+    state._has_relaxed = state.has_new_relaxation = True
+    if not _follows_timed_retry(state):
+        state._changed_at_us = state._loaded_at_us
+    state._report_count = _count_reports(state._tables)
+    state._own_count, state._far_count = count_evidence(state._tables, tie_table)
+
+
+@compile_stage
+def relax_branches(state: Relaxation, tie_table: RecordArray, structure: Structure, are_variances_new: bool) -> bool:
+    """Relax the branches that the latest solve shows to be weak. Return whether there is any."""
+    is_timed_retry, state._is_timed_retry = state._is_timed_retry, False
+    if not _mark_weak_branches(state._tables, structure, are_variances_new):
+        return False
+    if is_timed_retry:
+        _keep_earlier_relaxations(state._tables.branches, state._was_relaxed)
+    _record_relaxation(state, tie_table)
+    return True
+
+
+@compile_stage
+def _has_gained_evidence(state: Relaxation, tie_table: RecordArray, was_solve_final: bool) -> bool:
+    """Return whether a report has returned, an undetermined row has a new reading, or fewer rows are undetermined.
+
+    The last shows evidence in other areas. A reading of a row that is determined already cannot add to the rank.
+    """
+    previous = state._own_count, state._report_count, state._undetermined_count
+    undetermined_count, reading_count = count_undetermined_rows(state._tables)
+    state._own_count, state._report_count = count_evidence(state._tables, tie_table)[0], _count_reports(state._tables)
+    state._undetermined_count = undetermined_count if was_solve_final else 0
+    has_new_reading = state._own_count > previous[0] and reading_count > 0
+    has_new_rank = undetermined_count < previous[2] and not _follows_timed_retry(state)
+    return has_new_reading or has_new_rank or state._report_count > previous[1]
+
+
+@compile_stage
+def restore_branches(state: Relaxation, as_of_us: int, tie_table: RecordArray, is_live: bool) -> bool:
+    """Call this after loading a frame. Return whether equations were restored, which requires screening."""
+    was_solve_final, state.has_new_relaxation = not state.has_new_relaxation, False
+    previous_us, state._loaded_at_us = state._loaded_at_us, as_of_us
+    state._weak_at_us = as_of_us if state._has_relaxed else state._weak_at_us
+    state.was_weak = as_of_us - state._weak_at_us < RETRY_INTERVAL_US
+    state.was_weak &= as_of_us - state._returned_at_us < RETURN_DURATION_US
+    if not state._has_relaxed:
+        return False
+    state._is_retry_due |= _has_gained_evidence(state, tie_table, was_solve_final)
+    is_steady = is_live and as_of_us - state._changed_at_us > RETURN_DURATION_US
+    interval_us = STEADY_RETRY_INTERVAL_US if is_steady else RETRY_INTERVAL_US
+    is_timed = as_of_us // interval_us != previous_us // interval_us and not state._is_retry_due
+    if is_timed:
+        state._timed_retry_at_us = as_of_us
+    is_too_soon = is_live and 0 <= as_of_us - state._restored_at_us < MIN_RESTORATION_INTERVAL_US
+    if is_timed or (state._is_retry_due and not is_too_soon):
+        _restore_equations(state._tables.branches, state._was_relaxed)
+        state._is_timed_retry, state._restored_at_us, state._undetermined_count = is_timed, as_of_us, 0
+        state._has_relaxed = state._is_retry_due = False
+    return not state._has_relaxed
+
+
+@compile_entry
+def _find_returning_gateways(state: Relaxation, as_of_us: int, gateway_age_us: IndexArray) -> bool:
+    absent_count, has_returning = 0, False
+    for gateway in range(len(gateway_age_us)):
+        if gateway_age_us[gateway] > MAX_READING_AGE_US:
+            absent_count, state._absent_at_us[gateway], state._last_absence_us = absent_count + 1, as_of_us, as_of_us
+        state._is_returning[gateway] = 0 < as_of_us - state._absent_at_us[gateway] < RETURN_DURATION_US
+        has_returning |= state._is_returning[gateway]
+    if absent_count < state._absent_count:
+        state._returned_at_us = as_of_us
+    state._absent_count = absent_count
+    return has_returning and as_of_us - state._last_absence_us < RETURN_DURATION_US
+
+
+@compile_stage
+def relax_returning_gateways(state: Relaxation, as_of_us: int, gateway_age_us: IndexArray) -> None:
+    """Relax unmeasured branches in advance at gateways whose readings are still arriving after an outage."""
+    is_returning = _find_returning_gateways(state, as_of_us, gateway_age_us)
+    if is_returning and relax_unmeasured_branches(state._tables, state._is_returning):
+        state._has_relaxed = state.was_weak = True
+        state._changed_at_us = as_of_us
+
+
+@compile_entry
+def restore_ties(state: Relaxation, tie_table: RecordArray) -> None:
+    """Restore the ties if a neighbour has gained evidence; the other branches follow in the next attempt."""
+    if state._has_relaxed:
+        previous_count, state._far_count = state._far_count, count_evidence(state._tables, tie_table)[1]
+        if state._far_count > previous_count:
+            for branch in state._tables.branches:
+                branch.is_relaxed &= not branch.is_tie
+            state._is_retry_due = True

@@ -69,6 +69,8 @@ class SettingLabeller:
 
     def test_taps(self, tables: Tables, structure: Structure, as_of_us: int, is_live: bool) -> None:
         """Call this after a solve. A live attempt keeps the results of the same TAP_TEST_INTERVAL_US."""
+        if len(self._taps) == 0:
+            return
         period = as_of_us // TAP_TEST_INTERVAL_US if is_live else -1
         if not is_live or period != self._tap_test_period:
             self._is_tap_critical[:] = [

@@ -15,16 +15,20 @@ import numpy as np
 
 from gridtwin.arrays import IndexArray, Int64Array, RecordArray
 from gridtwin.estimation.checkpoints import STATUS_DOUBT_DTYPE
-from gridtwin.estimation.compilation import compile_entry, compile_inline
+from gridtwin.estimation.compilation import (
+    compile_entry,
+    compile_inline,
+)
 from gridtwin.estimation.measurements.readings import is_significant, is_usable
-from gridtwin.estimation.network.layout import DEAD, LIVE, OPEN, Tables
+from gridtwin.estimation.network.layout import DEAD, LIVE, OPEN, StateTables, Tables
 from gridtwin.estimation.network.outages import is_reported_open
 from gridtwin.estimation.parameters import EVENT_SPREAD_US
 from gridtwin.estimation.publication.label_rules import withhold_open_flows, withhold_position
 from gridtwin.model.frame import Evidence
 from gridtwin.model.sensors import MAX_READING_AGE_US
-from gridtwin.model.state import Label, Reason, State, ValueFlag
+from gridtwin.model.state import Label, Reason, ValueFlag
 from gridtwin.model.tables import find_rows
+from gridtwin.structs import Struct, define_struct
 
 _UNKNOWN, _OBSERVED, _CONTRADICTED = int(Label.UNKNOWN), int(Label.OBSERVED), int(Reason.CONTRADICTED)
 _CONFLICT, _CRITICAL, _FRESH = int(ValueFlag.CONFLICT), int(ValueFlag.CRITICAL), int(Evidence.FRESH)
@@ -76,17 +80,38 @@ def _do_buses_fit(tables: Tables, tie_table: RecordArray, index: int, energized:
     return True
 
 
+@define_struct
+class StatusLatches(Struct):
+    latches: RecordArray
+    doubt_count: int
+
+    def __init__(self, breaker_keys: Int64Array) -> None:
+        self.latches = np.zeros(len(breaker_keys), STATUS_DOUBT_DTYPE)
+        self.latches["key"] = breaker_keys
+
+    def encode_doubts(self) -> bytes:
+        return self.latches[self.latches["position"] != 0].tobytes() if self.doubt_count else b""
+
+    def load_doubts(self, doubts: RecordArray, breaker_keys: Int64Array) -> None:
+        """`breaker_keys` are the permanent keys of the rows, which an excerpt's own are not."""
+        rows, is_found = find_rows(breaker_keys, doubts["key"])
+        self.latches[rows[is_found]], self.doubt_count = doubts[is_found], len(doubts)
+
+
 @compile_entry
-def _apply_latches(
+def withhold_doubted_reports(
+    status: StatusLatches,
     tables: Tables,
-    latches: RecordArray,
+    state: StateTables,
     tie_table: RecordArray,
     oldest_ages_us: IndexArray,
     as_of_us: int,
-    state: tuple[RecordArray, RecordArray, RecordArray],
-) -> int:
-    """Return the number of doubts that remain."""
-    (energized, branches, breakers), count = state, 0
+) -> None:
+    """Record the doubts of `state`, which has its `critical` flags, and change it in place.
+
+    `oldest_ages_us` are of the readings near each bus.
+    """
+    (_, energized, branches, breakers), latches, count = state, status.latches, 0
     for index in range(len(tables.ends)):
         end = tables.ends[index]
         if end.breaker < 0:
@@ -119,28 +144,4 @@ def _apply_latches(
                 if latch.position == OPEN and index // 2 < len(branches):
                     withhold_open_flows(branches[index // 2], _CONTRADICTED)
         count += latch.position != 0
-    return count
-
-
-class StatusLatches:
-    def __init__(self, breaker_keys: Int64Array) -> None:
-        self._latches, self._doubt_count = np.zeros(len(breaker_keys), STATUS_DOUBT_DTYPE), 0
-        self._latches["key"] = breaker_keys
-
-    def withhold_doubted_reports(
-        self, tables: Tables, state: State, tie_table: RecordArray, oldest_ages_us: IndexArray, as_of_us: int
-    ) -> None:
-        """Record the doubts of `state`, which has its `critical` flags, and change it in place.
-
-        `oldest_ages_us` are of the readings near each bus.
-        """
-        columns = state.energized, state.branches, state.breakers
-        self._doubt_count = _apply_latches(tables, self._latches, tie_table, oldest_ages_us, as_of_us, columns)
-
-    def encode_doubts(self) -> bytes:
-        return self._latches[self._latches["position"] != 0].tobytes() if self._doubt_count else b""
-
-    def load_doubts(self, doubts: RecordArray, breaker_keys: Int64Array) -> None:
-        """`breaker_keys` are the permanent keys of the rows, which an excerpt's own are not."""
-        rows, is_found = find_rows(breaker_keys, doubts["key"])
-        self._latches[rows[is_found]], self._doubt_count = doubts[is_found], len(doubts)
+    status.doubt_count = count

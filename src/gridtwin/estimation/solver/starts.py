@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from gridtwin.estimation.compilation import compile_entry
 from gridtwin.estimation.network.layout import MODE_SERIES, MODE_SHORT, Tables
 from gridtwin.estimation.parameters import MAX_START_FLOW_PU, MAX_SUSCEPTANCE_PU, MIN_MEASURED_SHARE
 
@@ -23,7 +24,9 @@ def spread_phase_shifts(tables: Tables) -> None:
     angle += sparse.linalg.spsolve(laplacian.tocsc(), incidence.T @ (susceptance * mismatch))
 
 
+@compile_entry
 def can_solve_alone(tables: Tables) -> bool:
-    has_reading = tables.rows["reading_weight"][2 * tables.flow_start : 2 * tables.current_start : 2] > 0
-    measured_count = int(has_reading.reshape(-1, 2).any(axis=1).sum())
+    measured_count = 0
+    for row_index in range(2 * tables.flow_start, 2 * tables.current_start, 4):
+        measured_count += tables.rows[row_index].reading_weight > 0 or tables.rows[row_index + 2].reading_weight > 0
     return len(tables.tie_ends) == 0 or measured_count >= MIN_MEASURED_SHARE * len(tables.branches)

@@ -1,6 +1,7 @@
 """Elimination order and symbolic factorization of an area's gain matrix."""
 
 import heapq
+import itertools
 import math
 
 import numpy as np
@@ -8,6 +9,8 @@ import numpy as np
 from gridtwin.arrays import FloatArray, IndexArray
 from gridtwin.estimation.compilation import compile_allocating, compile_helper, widen_integer
 from gridtwin.estimation.network.layout import FLOW_NONE, FLOW_OWN, SIDE_COUNT, Structure, Tables
+
+_identifiers = itertools.count()
 
 
 @compile_helper
@@ -220,6 +223,7 @@ def create_structure(tables: Tables, bus_order: IndexArray, boundary_count: int)
         entry_start, entry_variable, variable_count, interior_count
     )
     return Structure(
+        identifier=next(_identifiers),
         interior_count=interior_count,
         element_count=len(entry_start) - 1,
         variable_slot=variable_slot,

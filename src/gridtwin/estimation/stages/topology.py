@@ -1,0 +1,36 @@
+"""The second stage: an area describes its components and ties, and adopts what all areas derive from those."""
+
+from gridtwin.arrays import FloatArray, RecordArray
+from gridtwin.estimation.compilation import compile_stage
+from gridtwin.estimation.measurements import steps
+from gridtwin.estimation.network import breakers, corrections, islands, ties
+from gridtwin.estimation.publication import relaxation
+from gridtwin.estimation.stages.context import AreaContext
+
+
+@compile_stage
+def describe_topology(area: AreaContext, is_estimated: bool, tie_table: RecordArray) -> int:
+    """Write the area's `components` and its rows of `tie_table`. Return the number of components."""
+    breakers.assign_modes(area.tables, True)
+    count = islands.summarize_components(area.tables, area.components)
+    ties.describe_tie_ends(area.tables, is_estimated, False, tie_table)
+    return count
+
+
+@compile_stage
+def apply_topology(
+    area: AreaContext,
+    island_table: RecordArray,
+    first_island: int,
+    tie_table: RecordArray,
+    slots: ties.SlotDecisions,
+    base: FloatArray,
+) -> tuple[bool, bool, bool]:
+    """Return whether a tie's position calls for a search, whether a neighbour does, and whether a tie is corrected."""
+    tables = area.tables
+    is_undecided, is_woken = ties.apply_islands(tables, island_table[first_island:], area.components, tie_table, slots)
+    relaxation.restore_ties(area.relaxation, tie_table)
+    steps.discount_hidden_steps(tables, tie_table, -1)
+    breakers.assign_modes(tables, False)
+    ties.place_ghosts(tables, area.boundary_buses, area.block.variables, base)
+    return is_undecided, is_woken, corrections.has_corrected_tie(tables)
