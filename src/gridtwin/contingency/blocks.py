@@ -1,4 +1,4 @@
-"""Products of 2x2 blocks as four-lane vector operations, which Numba does not generate from scalar code."""
+"""Products of 2x2 blocks and complex numbers as four-lane vector operations, which Numba does not generate."""
 
 from collections.abc import Callable
 from typing import Any, cast
@@ -10,7 +10,7 @@ from numba.core import cgutils
 from numba.extending import intrinsic
 from numpy.typing import NDArray
 
-from gridtwin.arrays import FloatArray
+from gridtwin.arrays import ComplexArray, FloatArray
 
 Block = tuple[Any, Any, Any, Any]
 BlockArray = NDArray[np.floating[Any]]
@@ -84,6 +84,38 @@ def _define_substitution(is_forward: bool) -> Callable[[BlockArray, Any, FloatAr
     return cast(Callable[[BlockArray, Any, FloatArray, Any, Any, Any], None], intrinsic(resolve_types))
 
 
+def _define_row_product() -> Callable[[ComplexArray, Any, ComplexArray, Any, Any], complex]:
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        values, columns, vector = (
+            context.make_array(kind)(context, builder, array).data
+            for kind, array in zip(signature.args[:3], arguments[:3], strict=True)
+        )
+        start, stop = (context.cast(builder, arguments[i], signature.args[i], types.intp) for i in (3, 4))
+
+        def load_pair(data: Any, index: Any, lanes: list[int]) -> Any:
+            pointer = builder.gep(builder.bitcast(data, ir.VectorType(ir.DoubleType(), 2).as_pointer()), [index])
+            return _shuffle_lanes(builder, builder.load(pointer, align=8), lanes)
+
+        total = cgutils.alloca_once_value(builder, ir.Constant(_DOUBLE_BLOCK, None))
+        with cgutils.for_range(builder, stop, start) as loop:
+            column = builder.zext(builder.load(builder.gep(columns, [loop.index])), stop.type)
+            factors = load_pair(values, loop.index, [0, 0, 1, 1]), load_pair(vector, column, [0, 1, 0, 1])
+            product = builder.fmul(*factors, flags=["contract"])
+            builder.store(builder.fadd(builder.load(total), product, flags=["contract"]), total)
+        sums = [builder.extract_element(builder.load(total), ir.IntType(32)(lane)) for lane in range(4)]
+        result = context.make_complex(builder, types.complex128)
+        result.real, result.imag = builder.fsub(sums[0], sums[3]), builder.fadd(sums[1], sums[2])
+        return result._getvalue()
+
+    def resolve_types(_context: Any, values: Any, columns: Any, vector: Any, start: Any, stop: Any) -> Any:
+        is_supported = values == vector == types.complex128[::1] and columns == types.uint32[::1]
+        return (types.complex128(values, columns, vector, start, stop), generate_code) if is_supported else None
+
+    return cast(Callable[[ComplexArray, Any, ComplexArray, Any, Any], complex], intrinsic(resolve_types))
+
+
+multiply_row = _define_row_product()
+"""(values, columns, vector, start, stop): the sum of values[i] * vector[columns[i]], for start <= i < stop."""
 subtract_times_right = _define_update(True)
 """(blocks, target, source, block): blocks[target] -= blocks[source] @ block."""
 subtract_times_left = _define_update(False)

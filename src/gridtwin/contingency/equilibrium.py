@@ -7,16 +7,15 @@ from functools import cached_property, partial
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
+from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, Int64Array
 from gridtwin.contingency import newton
 from gridtwin.contingency.case import Case
 from gridtwin.contingency.network import TOLERANCE_PU, NodeSolution
 from gridtwin.contingency.starts import join_voltages
 from gridtwin.contingency.units import compute_reactive_ranges, share_reactive_power
-from gridtwin.jit import compile_leaf_kernel
-from gridtwin.model.graph import find_group_maxima
+from gridtwin.jit import compile_kernel, compile_leaf_kernel
 from gridtwin.model.grid import UNLIMITED_MW
-from gridtwin.model.power_flow import solve_power_flow, sum_by_index
+from gridtwin.model.power_flow import solve_power_flow
 
 REACTIVE_TOLERANCE_MVAR = 1.0
 REACTIVE_TOLERANCE_FRACTION = 0.01
@@ -82,8 +81,8 @@ def get_branch_ends(case: Case) -> IndexArray:
 
 def compute_reactive_tolerances(case: Case) -> FloatArray:
     """Return how far each generator may pass a reactive limit, in Mvar: a fraction of its larger finite limit."""
-    limits_mvar = np.abs([case.generators.min_q_mvar, case.generators.max_q_mvar])
-    size_mvar = np.where(limits_mvar < UNLIMITED_MW, limits_mvar, 0).max(axis=0)
+    limits_mvar = np.abs(case.generators.min_q_mvar), np.abs(case.generators.max_q_mvar)
+    size_mvar = np.maximum(*(np.where(limit_mvar < UNLIMITED_MW, limit_mvar, 0) for limit_mvar in limits_mvar))
     resolution_mvar = 2 * TOLERANCE_PU * case.grid.base_mva
     return np.asarray(np.clip(REACTIVE_TOLERANCE_FRACTION * size_mvar, resolution_mvar, REACTIVE_TOLERANCE_MVAR))
 
@@ -131,12 +130,13 @@ def _find_held_generators(case: Case) -> IndexArray:
 def _compute_withdrawals(case: Case) -> ComplexArray:
     """Return the loads and `loss_mw`, less the offsets of open branches, which the other branches carry instead."""
     network = case.network
-    rows = np.flatnonzero(~network.is_conducting)
+    rows = network.open_rows
     end_mva = case.offset_mva[:, rows]
     if case.half_open_mw is not None:
         end_mva -= case.half_open_mw[:, rows] * case.is_closed[:, rows]
-    offset_mva = sum_by_index(network.ends[:, rows].ravel(), end_mva.ravel(), len(case.load_mva))
-    return np.asarray(_sum_loads(case) + case.loss_mw - offset_mva)
+    withdrawal_mva = _sum_loads(case) + case.loss_mw if network.mode == "dc" else _sum_loads(case).copy()
+    newton.add_by_index(withdrawal_mva, network.ends[:, rows].ravel(), -end_mva.ravel())
+    return np.asarray(withdrawal_mva)
 
 
 def _sum_loads(case: Case) -> ComplexArray:
@@ -163,6 +163,25 @@ def _solve_with_cold_start(case: Case) -> _Voltages:
     return _solve_ac(case)
 
 
+@compile_kernel
+def _find_largest_units(island: IndexArray, capacity_mw: FloatArray, island_count: int) -> IndexArray:
+    """Like `model.graph.find_group_maxima`, without its sort."""
+    rows = np.full(island_count, -1, np.int32)
+    for row, index in enumerate(island):
+        if rows[index] < 0 or capacity_mw[row] > capacity_mw[rows[index]]:
+            rows[index] = row
+    return rows[rows >= 0]
+
+
+@compile_kernel
+def _find_first_units(node: IndexArray, node_count: int) -> Int64Array:
+    """Return, for each unit, the first one with the same `node`."""
+    first = np.empty(node_count, np.int32)
+    for row in range(len(node) - 1, -1, -1):
+        first[node[row]] = row
+    return first[node].astype(np.int64)
+
+
 def _solve_ac(case: Case) -> _Voltages:
     """Solve from `case.voltage_pu`, and update it and the generators' output in the islands that converge."""
     generators, network, base_mva = case.generators, case.network, float(case.grid.base_mva)
@@ -179,7 +198,7 @@ def _solve_ac(case: Case) -> _Voltages:
     )
     generator_node = bus_node.take(generators.bus_index)
     output_mva, response = generators.p_mw * generators.is_in_service + 1j * q_mvar, case.response
-    np.add.at(power, generator_node, output_mva * (1 / base_mva))
+    newton.add_by_index(power, generator_node, output_mva * (1 / base_mva))
 
     rows = np.flatnonzero(is_regulating)
     node, regulator_island = generator_node.take(rows), generator_island.take(rows)
@@ -190,28 +209,33 @@ def _solve_ac(case: Case) -> _Voltages:
     balancing_node, balancing_island = generator_node.take(balancing), generator_island.take(balancing)
     island_capacity_mw = np.bincount(balancing_island, capacity_mw.take(balancing), network.island_count)
     generator_share = capacity_mw.take(balancing) / island_capacity_mw.take(balancing_island)
-    share = np.bincount(balancing_node, generator_share, len(node_bus)).astype(np.float64, copy=False)
-    references = node.take(find_group_maxima(regulator_island, capacity_mw.take(rows)))
+    references = node.take(_find_largest_units(regulator_island, capacity_mw.take(rows), network.island_count))
     node_start[node] *= generators.voltage_setpoint_pu.take(rows) / np.abs(node_start.take(node))
     flags[node] |= newton.REGULATED
-    regulated_nodes = np.flatnonzero(share).astype(np.int32)
     held = _find_held_generators(case)
     held_nodes, is_held = generator_node[held], np.bincount(generator_island[held], minlength=network.island_count) > 0
     node_start[held_nodes] = np.abs(node_start[held_nodes]) * np.exp(1j * case.held_angle_rad[held])
     references = references[~is_held[node_island[references]]]
     flags[references] |= newton.REFERENCE
     flags[held_nodes] |= newton.HELD
-    problem = newton.Problem(power, share * ~is_held.take(node_island), node_island, flags, regulated_nodes)
+    problem = newton.Problem(
+        power, node_island, flags, balancing_node, generator_share * ~is_held.take(balancing_island)
+    )
     compute_changes = None if response is None else partial(response.compute_changes, generators, output_mva)
     result = network.solve_nodes(problem, references, node_start, compute_changes)
 
-    total_mvar, bias_mvar = -base_mva * result.mismatch_pu.imag[node], case.reactive_bias_mvar.take(rows)
-    shares_mvar = share_reactive_power(generators, is_regulating, node, total_mvar, bias_mvar)
+    # Each node's first unit stands for it, which keeps the sums by node as short as the units' arrays.
+    group = _find_first_units(generator_node, len(node_bus))
+    total_mvar = -base_mva * result.mismatch_pu.imag[is_regulating.take(balancing)]
+    shares_mvar = share_reactive_power(
+        generators, rows, group.take(rows), total_mvar, case.reactive_bias_mvar.take(rows)
+    )
     q_mvar[rows] = shares_mvar * ~result.is_diverged.take(regulator_island)
     if response is not None:
         q_mvar[rows] /= response.compute_generator_scales(generators, np.abs(result.voltage_pu).take(bus_node))[rows]
-    balancing_mw = -base_mva * result.mismatch_pu.real[balancing_node] * ~result.is_diverged.take(balancing_island)
-    generators.p_mw[balancing] += balancing_mw * generator_share / share.take(balancing_node)
+    balancing_mw = -base_mva * result.mismatch_pu.real * ~result.is_diverged.take(balancing_island)
+    group = group.take(balancing)
+    generators.p_mw[balancing] += balancing_mw * generator_share / np.bincount(group, generator_share).take(group)
     is_solved = has_source & ~result.is_diverged
     newton.scatter_voltages(bus_node, island, is_solved, result.voltage_pu, case.voltage_pu)
     return _Voltages(result, is_solved, q_mvar)
@@ -222,10 +246,10 @@ def _complete_solution(case: Case, voltages: _Voltages) -> Solution:
     voltage = nodes.voltage_pu.take(network.structure.bus_node)
     generators, injection_mva = case.generators, -_compute_withdrawals(case)
     generation_mva = generators.p_mw * generators.is_in_service + 1j * voltages.generator_q_mvar
-    np.add.at(injection_mva, generators.bus_index, generation_mva)
+    newton.add_by_index(injection_mva, generators.bus_index, generation_mva)
     if case.response is not None:
         injection_mva -= case.response.compute_changes(generators, generation_mva, np.abs(voltage))
-    injection_mva[(~voltages.is_solved).take(network.bus_island)] = 0
+    np.copyto(injection_mva, 0, where=(~voltages.is_solved).take(network.bus_island))
     flow_mva = network.compute_flows(nodes.voltage_pu, voltage, injection_mva)
     if nodes.is_diverged.any():
         is_failed = nodes.is_diverged[network.bus_island]
@@ -258,7 +282,10 @@ def find_equilibrium(
     reactive_round_count = collapse_round_count = balancing_round_count = 0
     voltages = _solve_with_cold_start(case) if allow_cold_start else _solve_ac(case)
     while True:
-        is_collapsed = voltages.nodes.is_diverged.take(network.bus_island) & is_included
+        is_diverged = voltages.nodes.is_diverged
+        is_collapsed = (
+            is_included & is_diverged.take(network.bus_island) if is_diverged.any() else np.zeros_like(is_included)
+        )
         if not is_collapsed.any():
             reactive_round_count += 1
             if reactive_round_count > MAX_REACTIVE_ROUND_COUNT or not _limit_reactive(case, voltages):
@@ -326,7 +353,7 @@ def _get_balancing_capacities(case: Case) -> FloatArray:
     """
     generators, island = case.generators, case.network.bus_island[case.generators.bus_index]
     is_external = ~np.isnan(case.held_angle_rad) & generators.is_in_service
-    is_fixed = (generators.dc_line_number > 0) | (~is_external & np.isin(island, island[is_external]))
+    is_fixed = (generators.dc_line_number > 0) | (~is_external & (np.bincount(island, is_external) > 0).take(island))
     return np.where(is_fixed, 0, np.maximum(generators.max_p_mw, 0))
 
 
@@ -335,9 +362,13 @@ def _add_demand(
     island: IndexArray, load_mva: ComplexArray, shunt_mw: FloatArray, magnitude_pu: FloatArray, total_mw: FloatArray
 ) -> None:
     """Add each island's loads and shunts to `total_mw`. A shunt without a voltage counts as 0."""
+    current, sum_mw = 0, 0.0
     for bus in range(len(island)):
+        if island[bus] != current:
+            total_mw[current], current, sum_mw = total_mw[current] + sum_mw, island[bus], 0.0
         drawn_mw = shunt_mw[bus] * magnitude_pu[bus] ** 2
-        total_mw[np.uint32(island[bus])] += load_mva[bus].real + (0.0 if math.isnan(drawn_mw) else drawn_mw)
+        sum_mw += load_mva[bus].real + (0.0 if math.isnan(drawn_mw) else drawn_mw)
+    total_mw[current] += sum_mw
 
 
 @compile_leaf_kernel
@@ -360,17 +391,20 @@ def _rebalance_islands(case: Case, previous: Solution, relief: Relief) -> None:
     island, island_count = network.bus_island, network.island_count
     generator_island = island.take(generators.bus_index)
     is_stopped = ~generators.is_in_service | ~has_source.take(generator_island)
-    is_stopped = np.isin(generators.dc_line_number, generators.dc_line_number[is_stopped & (generators.p_mw != 0)])
+    stopped_lines = generators.dc_line_number[is_stopped & (generators.p_mw != 0) & (generators.dc_line_number > 0)]
+    is_stopped = (generators.dc_line_number[:, None] == stopped_lines).any(axis=1)
     if (is_stopped & generators.is_in_service).any():
         generators.is_in_service[is_stopped] = False
         return _rebalance_islands(case, previous, relief)
     demand_mw = np.zeros(island_count)
     shunt_mw = case.grid.buses.shunt_conductance_pu * case.grid.base_mva
-    change_mva = np.zeros_like(case.load_mva)
+    withdrawal_mva = _compute_withdrawals(case)
+    change_mva: ComplexArray | float = 0.0
     if case.response is not None and network.mode == "ac":
         output_mva = (generators.p_mw * generators.is_in_service).astype(np.complex128)
         change_mva = case.response.compute_changes(generators, output_mva, previous.magnitude_pu)
-    _add_demand(island, _compute_withdrawals(case) + change_mva, shunt_mw, previous.magnitude_pu, demand_mw)
+        withdrawal_mva += change_mva
+    _add_demand(island, withdrawal_mva, shunt_mw, previous.magnitude_pu, demand_mw)
     _add_losses(island, network.ends[0], network.is_conducting, previous.flow_mva, demand_mw)
     if network.mode == "ac":  # In DC mode, the withdrawals have the losses of branches that are open at one end.
         rows = np.flatnonzero(case.is_closed[0] != case.is_closed[1])
@@ -444,7 +478,7 @@ def _limit_reactive(case: Case, voltages: _Voltages) -> bool:
     excess_mvar = voltages.generator_q_mvar - limited_mvar
     island, voltage_pu = case.network.bus_island[generators.bus_index], np.abs(case.voltage_pu[generators.bus_index])
     is_source = _find_sources(case) & ~voltages.nodes.is_diverged[island]
-    tolerance_pu = RELEASE_TOLERANCE_PU * RELEASE_BACKOFF**case.release_count
+    tolerance_pu = RELEASE_TOLERANCE_PU * np.exp2(math.log2(RELEASE_BACKOFF) * case.release_count.astype(float))
     is_released = is_source & (limit * (voltage_pu - generators.voltage_setpoint_pu) > tolerance_pu)
     case.release_count += is_released
     is_regulating = is_source & (limit == 0)
@@ -460,7 +494,8 @@ def _limit_reactive(case: Case, voltages: _Voltages) -> bool:
 
 def _find_relieved_generators(case: Case, q_mvar: FloatArray, is_regulating: BoolArray) -> BoolArray:
     """Return those at a limit whose share is within it again, at a node whose voltage another generator holds."""
-    node = case.network.structure.bus_node[case.generators.bus_index]
+    structure = case.network.structure
+    node = _find_first_units(structure.bus_node.take(case.generators.bus_index), len(structure.node_bus))
     (midpoint_mvar, range_mvar), regulator_count = (
         compute_reactive_ranges(case.generators),
         np.bincount(node, is_regulating)[node],
@@ -478,6 +513,8 @@ def _relieve_reactive(case: Case, voltages: _Voltages, relief: Relief) -> bool:
     is_source = _find_sources(case) & voltages.is_solved[generator_island]
     output_mvar = np.bincount(generator_island, voltages.generator_q_mvar * is_source, island_count)
     limit_mvar = np.bincount(generator_island, np.where(is_source, generators.max_q_mvar, 0), island_count)
+    if not (output_mvar > limit_mvar).any():
+        return False
     tolerance_mvar = np.zeros(island_count)
     np.maximum.at(tolerance_mvar, generator_island, compute_reactive_tolerances(case) * is_source)
     is_short = output_mvar > limit_mvar + tolerance_mvar

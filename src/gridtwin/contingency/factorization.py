@@ -157,17 +157,22 @@ def factorize_column(
 
 
 @compile_leaf_kernel
-def solve_factorized(pattern: Pattern, factor: Factor, vector: FloatArray) -> None:
-    """Replace the right-hand side `vector`, of shape (column_count, 2), by the solution."""
-    column_start, row = pattern.column_start, pattern.row
-    diagonal, lower, upper, _ = factor
-    for index in range(len(vector)):
-        column = np.uint32(index)
+def substitute_forward(pattern: Pattern, factor: Factor, columns: UnsignedArray, vector: FloatArray) -> None:
+    """Eliminate `columns`, which must be ascending, from the right-hand side `vector` of shape (column_count, 2)."""
+    column_start, row, lower = pattern.column_start, pattern.row, factor.lower
+    for column in columns:
         if vector[column, 0] != 0.0 or vector[column, 1] != 0.0:
-            scatter_column(lower, row, vector, column, column_start[column], column_start[column + 1])
-    for index in range(len(vector) - 1, -1, -1):
-        column = np.uint32(index)
-        gather_column(upper, row, vector, column, column_start[column], column_start[column + 1])
+            scatter_column(lower, row, vector, column, column_start[column], column_start[column + np.uint32(1)])
+
+
+@compile_leaf_kernel
+def substitute_backward(pattern: Pattern, factor: Factor, columns: UnsignedArray, vector: FloatArray) -> None:
+    """Complete the solution at the ascending `columns`. Their other ancestors must have theirs."""
+    column_start, row = pattern.column_start, pattern.row
+    diagonal, _, upper, _ = factor
+    for index in range(len(columns) - 1, -1, -1):
+        column = columns[np.uint32(index)]
+        gather_column(upper, row, vector, column, column_start[column], column_start[column + np.uint32(1)])
         y0, y1 = vector[column, 0], vector[column, 1]
         vector[column, 0] = diagonal[column, 0] * y0 + diagonal[column, 1] * y1
         vector[column, 1] = diagonal[column, 2] * y0 + diagonal[column, 3] * y1

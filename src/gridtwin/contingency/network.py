@@ -10,9 +10,11 @@ from dataclasses import dataclass
 from functools import lru_cache
 
 import numpy as np
+from numpy.typing import NDArray
 
 from gridtwin.arrays import BoolArray, ByteArray, ComplexArray, FloatArray, IndexArray
-from gridtwin.contingency import factorization, newton
+from gridtwin.contingency import factorization, islands, newton
+from gridtwin.contingency.hints import Hints
 from gridtwin.model.graph import find_components
 from gridtwin.model.grid import Branches, BranchKind, Grid
 from gridtwin.model.power_flow import MIN_VOLTAGE_PU, CouplerNetwork, compute_branch_admittance, sum_by_index
@@ -56,24 +58,26 @@ class NodeSolution:
     voltage_pu: ComplexArray
     """0 in a de-energized island, and the start in an island that diverged."""
     mismatch_pu: ComplexArray
-    """The scheduled injection minus the solved one."""
+    """The scheduled injection minus the solved one, for each of the problem's `balancing_nodes`."""
     is_diverged: BoolArray
     """For each island."""
     divergence: FloatArray
-    """In an island that diverged: the size of each node's last step. It peaks where the voltage collapses."""
+    """In an island that diverged: the size of each node's last step. It peaks where the voltage collapses.
+    Empty if none diverged."""
 
 
 @lru_cache(maxsize=2)
-def _order_buses(bus_count: int, ends: bytes) -> IndexArray:
-    first, second = np.frombuffer(ends, np.int32).reshape(2, -1)
-    return factorization.order_vertices(bus_count, first, second)
+def _analyze_buses(bus_count: int, end_bytes: bytes) -> tuple[IndexArray, islands.BusGraph]:
+    """Return each bus's position in the elimination order, and their graph."""
+    ends = np.frombuffer(end_bytes, np.int32).reshape(2, -1).copy()
+    return factorization.order_vertices(bus_count, ends[0], ends[1]), islands.create_bus_graph(bus_count, ends)
 
 
 def _create_structure(grid: Grid, ends: IndexArray, is_merged: BoolArray) -> _Structure:
     buses = grid.buses
     node_count, bus_node = find_components(len(buses), ends[0, is_merged], ends[1, is_merged])
     # A node is eliminated where its last bus would be.
-    bus_position, node_position = _order_buses(len(buses), ends.tobytes()), np.zeros(node_count, np.int32)
+    bus_position, node_position = _analyze_buses(len(buses), ends.tobytes())[0], np.zeros(node_count, np.int32)
     np.maximum.at(node_position, bus_node, bus_position)
     order = np.argsort(node_position)
     bus_node, node_bus = invert_permutation(order)[bus_node], invert_permutation(bus_position)[node_position[order]]
@@ -81,8 +85,8 @@ def _create_structure(grid: Grid, ends: IndexArray, is_merged: BoolArray) -> _St
     incident_ends = np.argsort(end_node.ravel(), kind="stable").astype(np.uint32)
     incident_start = compute_group_starts(bus_node[ends].ravel(), node_count).astype(np.uint32)
     shunt = sum_by_index(bus_node, buses.shunt_conductance_pu - 1j * buses.shunt_susceptance_pu, node_count)
-    pattern = factorization.create_pattern(incident_start, end_node.ravel()[incident_ends ^ 1])
-    graph = newton.Graph(end_node, incident_start, incident_ends, shunt)
+    graph = newton.Graph(end_node, incident_start, incident_ends, end_node.ravel()[incident_ends ^ 1], shunt)
+    pattern = factorization.create_pattern(incident_start, graph.neighbours)
     return _Structure(bus_node, node_bus, graph, pattern, CouplerNetwork(grid, np.flatnonzero(is_merged)))
 
 
@@ -91,39 +95,43 @@ class Network:
 
     def __init__(self, grid: Grid, is_closed: BoolArray, mode: Mode) -> None:
         self._grid, self.mode = grid, mode
+        self.hints: Hints | None = None
+        self._switched_rows: tuple[int, ...] = ()
+        self._change: tuple[int, ...] = (0,)
         self.ends: IndexArray = np.stack([grid.branches.from_bus_index, grid.branches.to_bus_index]).astype(np.int32)
         self._is_coupler = grid.branches.kind == BranchKind.COUPLER
         self._is_closed = is_closed.copy()
         self._admittance = np.ascontiguousarray(self._compute_admittance(grid.branches, is_closed))
-        self._mutual_admittance = self._admittance[:, 1:3].copy()
+        self._bus_graph = _analyze_buses(len(grid.buses), self.ends.tobytes())[1]
         # Rounding errors in the mismatch and in the factor grow with the largest admittance.
         largest_pu = np.abs(self._admittance).max(initial=0)
         self._tolerance_pu = max(TOLERANCE_PU, 1e-14 * largest_pu)
         # A DC solution is one substitution, which no iteration corrects.
         self._block_dtype = np.float32 if mode == "ac" and largest_pu <= MAX_SINGLE_PRECISION_PU else np.float64
-        self._find_islands()
+        self._find_islands(np.zeros(0, np.intp))
         self._reset_structure()
 
     def copy(self) -> "Network":
         other = copy.copy(self)
-        other._admittance, other._points = self._admittance.copy(), self._points.copy()
-        other._mutual_admittance, other._self_admittance = self._mutual_admittance.copy(), self._self_admittance.copy()
-        other._factor = copy.deepcopy(self._factor)
+        shared = {id(item): item for item in (self._jacobian.graph, self._jacobian.pattern, self._jacobian.nodes)}
+        other._jacobian = copy.deepcopy(self._jacobian, shared)
+        other._admittance = other._jacobian.admittance
         return other
 
     def set_topology(self, is_closed: BoolArray) -> None:
-        rows = np.flatnonzero((is_closed != self._is_closed).any(axis=0))
-        if len(rows) == 0:
+        if not (is_switched := is_closed != self._is_closed).any():
             return
-        self._is_closed = is_closed.copy()
+        rows = np.flatnonzero(is_switched[0] | is_switched[1])
+        opened_rows = rows if self.is_conducting[rows].all() else rows[:0]
+        self._is_closed, self._switched_rows = is_closed.copy(), (*self._switched_rows, *rows.tolist())
         branches = select_rows(self._grid.branches, rows)
         self._admittance[rows] = self._compute_admittance(branches, is_closed[:, rows])
-        self._mutual_admittance[rows], self._points[rows] = self._admittance[rows, 1:3], np.nan
-        self._find_islands()
+        self._jacobian.points[rows] = np.nan
+        self._find_islands(opened_rows)
         if self._is_coupler[rows].any():
             self._reset_structure()
         graph = self.structure.graph
-        newton.sum_self_admittance(graph, self._admittance, graph.ends[rows].ravel(), self._self_admittance)
+        newton.assemble_rows(graph, self._admittance, graph.ends[rows].ravel(), self._jacobian.rows)
 
     def _compute_admittance(self, branches: Branches, is_closed: BoolArray) -> ComplexArray:
         if self.mode == "ac":
@@ -133,21 +141,30 @@ class Network:
         is_series = is_closed.all(axis=0) & (branches.kind != BranchKind.COUPLER)
         return np.outer(is_series / reactance, [-1j, 1j, 1j, -1j])
 
-    def _find_islands(self) -> None:
+    def _find_islands(self, opened_rows: NDArray[np.intp]) -> None:
+        """`opened_rows` must be empty unless those branches alone have changed. Earlier results keep their arrays."""
         self.is_conducting: BoolArray = self._is_closed[0] & self._is_closed[1]
-        self.bus_island = newton.label_islands(len(self._grid.buses), self.ends, self.is_conducting)
-        self.island_count = int(self.bus_island.max()) + 1
+        self.open_rows = np.flatnonzero(~self.is_conducting)
+        if len(opened_rows) != 1:
+            self.bus_island = islands.label_islands(len(self._grid.buses), self.ends, self.is_conducting)
+            self.island_count = int(self.bus_island.max()) + 1
+        elif len(buses := islands.find_separated_buses(self._bus_graph, self.is_conducting, int(opened_rows[0]))):
+            self.bus_island = self.bus_island.copy()
+            self.bus_island[buses] = self.island_count
+            self.island_count += 1
 
     def _reset_structure(self) -> None:
         self.structure = _create_structure(self._grid, self.ends, self.is_conducting & self._is_coupler)
-        node_count = len(self.structure.node_bus)
-        self._self_admittance, nodes = np.empty(node_count, np.complex128), np.arange(node_count, dtype=np.uint32)
-        newton.sum_self_admittance(self.structure.graph, self._admittance, nodes, self._self_admittance)
-        self._factor = factorization.create_factor(self.structure.pattern, self._block_dtype)
-        self._points = np.full((len(self._admittance), 2), np.nan, np.complex128)
-        self._flags = np.full(node_count, 255, np.uint8)
+        node_count, graph = len(self.structure.node_bus), self.structure.graph
+        rows = newton.AdmittanceRows(np.empty(node_count, complex), np.empty(len(graph.neighbours), complex))
+        nodes, points = np.arange(node_count, dtype=np.uint32), np.full((len(self._admittance), 2), np.nan, complex)
+        newton.assemble_rows(graph, self._admittance, nodes, rows)
+        factor = factorization.create_factor(pattern := self.structure.pattern, self._block_dtype)
+        load_slope = np.zeros(node_count, complex)
+        self._jacobian = newton.Jacobian(graph, pattern, nodes, self._admittance, rows, points, load_slope, factor)
+        self._flags = self._solved_flags = np.full(node_count, 255, np.uint8)
         self._references, self._response = np.zeros(0, np.int32), np.zeros((node_count, 2))
-        self._response_gain, self._load_slope = 0.0, np.zeros(node_count, np.complex128)
+        self._response_gain = 0.0
 
     def solve_nodes(
         self,
@@ -158,30 +175,66 @@ class Network:
     ) -> NodeSolution:
         """Solve all islands at once. `references` has one node of each energized island without HELD nodes.
 
-        `compute_withdrawals` maps the buses' voltage magnitudes to what they draw beyond `problem.power`, in MVA.
+        `problem.power` is overwritten. `compute_withdrawals` maps the buses' voltage magnitudes to what they draw
+        beyond it, in MVA.
         """
-        graph, pattern, island_count = self.structure.graph, self.structure.pattern, self.island_count
-        voltage, mismatch, step = start.copy(), np.empty_like(start), np.empty((len(start), 2))
-        slack, residual = np.zeros((2, island_count))
-        is_diverged, divergence = np.zeros(island_count, np.bool_), np.zeros(len(start))
+        hints, key = self.hints, self._identify_change(problem.flags)
+        if hints is not None and (hint := hints.find_hint(key)) is not None:
+            slack = np.zeros(self.island_count)
+            slack[problem.island[hint.references]] = hint.slack
+            voltage, copied = hint.move_voltages(start, problem), problem._replace(power=problem.power.copy())
+            solution = self._iterate(copied, references, start, voltage, slack, compute_withdrawals)
+            if not solution.is_diverged.any():
+                return solution
+        slack = np.zeros(self.island_count)
+        solution = self._iterate(problem, references, start, start.copy(), slack, compute_withdrawals)
+        if hints is not None and not solution.is_diverged.any():
+            hints.record_hint(key, start, solution.voltage_pu, references, slack[problem.island[references]])
+        return solution
+
+    def _identify_change(self, flags: ByteArray) -> tuple[int, ...]:
+        """Return what was switched since the last call. A change of injections alone is counted from that."""
+        changed_nodes = np.flatnonzero(flags != self._solved_flags).tolist()
+        if self._switched_rows or changed_nodes:
+            self._change = (0, len(flags), *self._switched_rows, -1, *changed_nodes)
+        else:
+            self._change = (self._change[0] + 1, *self._change[1:])
+        self._switched_rows, self._solved_flags = (), flags
+        return self._change
+
+    def _iterate(
+        self,
+        problem: newton.Problem,
+        references: IndexArray,
+        start: ComplexArray,
+        voltage: ComplexArray,
+        slack: FloatArray,
+        compute_withdrawals: Callable[[FloatArray], ComplexArray] | None,
+    ) -> NodeSolution:
+        """Move `voltage` and each island's `slack` to a solution. An island that diverges returns to `start`."""
+        jacobian, island_count, step = self._jacobian, self.island_count, np.empty((len(start), 2))
+        (is_diverged, is_unsolved), divergence = np.zeros((2, island_count), np.bool_), np.zeros(0)
+        nodes, power = problem.balancing_nodes, problem.power
+        scheduled, residual = power.take(nodes), step.view(complex).reshape(-1)
+        fixed_power = power if compute_withdrawals is None else power.copy()
         previous_size, renewal_tolerance = np.full(island_count, np.inf), RENEWAL_TOLERANCE
         needs_response = not np.array_equal(references, self._references)
         for iteration in range(MAX_ITERATION_COUNT + 1):
-            newton.compute_mismatch(
-                graph.ends, self._mutual_admittance, self._self_admittance, problem.power, voltage, mismatch
-            )
             if compute_withdrawals is not None:
-                mismatch -= self._linearize_withdrawals(compute_withdrawals, voltage)
-            newton.select_residual(problem, mismatch, slack, step, residual)
-            is_moving = (residual > self._tolerance_pu) & ~is_diverged
+                np.subtract(fixed_power, self._linearize_withdrawals(compute_withdrawals, voltage), out=power)
+                scheduled = power.take(nodes)
+            newton.share_slack(problem, scheduled, slack)
+            newton.compute_injections(jacobian.graph, jacobian.rows, voltage, jacobian.nodes, residual)
+            newton.select_residual(problem, jacobian.nodes, self._tolerance_pu, residual, is_unsolved)
+            is_moving = is_unsolved & ~is_diverged
             if not is_moving.any():
                 break
             if needs_response or previous_size[is_moving].max() > SMALL_STEP:
                 self._renew_factor(problem.flags, voltage, renewal_tolerance)
-            factorization.solve_factorized(pattern, self._factor, step)
+            self._solve_factorized(step)
             outdated_response = np.abs(step[references, 0]).max(initial=0) * self._response_gain
             if needs_response or outdated_response > MAX_OUTDATED_RESPONSE:
-                self._renew_response(problem.share, references)
+                self._renew_response(problem, references)
             slack_step = np.zeros(island_count)
             slack_step[problem.island[references]] = -step[references, 0] / self._response[references, 0]
             size, lowest_pu = newton.apply_step(problem, step, self._response, slack_step, is_moving, voltage)
@@ -192,15 +245,19 @@ class Network:
             is_moving &= ~is_failing
             if is_failing.any():
                 is_diverged |= is_failing
-                nodes = is_failing[problem.island]
-                voltage[nodes], divergence[nodes] = start[nodes], np.nan_to_num(np.hypot(*step[nodes].T))
+                divergence = divergence if len(divergence) else np.zeros(len(start))
+                newton.undo_divergence(problem.island, is_failing, start, step, voltage, divergence)
+                if not is_moving.any():
+                    break
             needs_response = bool((is_moving & (size > SLOW_CONTRACTION * previous_size) & (size < 0.01)).any())
             renewal_tolerance /= 4 if needs_response else 1
             previous_size = size
         if is_diverged.any():
             # The next attempt must not fail because of an outdated response.
             self._references = np.zeros(0, np.int32)
-        return NodeSolution(voltage, mismatch, is_diverged, divergence)
+        injections = np.empty_like(scheduled)
+        newton.compute_injections(jacobian.graph, jacobian.rows, voltage, nodes.view(np.uint32), injections)
+        return NodeSolution(voltage, scheduled - injections, is_diverged, divergence)
 
     def _linearize_withdrawals(
         self, compute_withdrawals: Callable[[FloatArray], ComplexArray], voltage: ComplexArray
@@ -213,8 +270,8 @@ class Network:
             for scale in (1, 1 + DIFFERENCE_STEP)
         )
         slope = (raised_power - power) / DIFFERENCE_STEP
-        self._factor.error[:] += np.abs(slope - self._load_slope)
-        self._load_slope = slope
+        self._jacobian.factor.error[:] += np.abs(slope - self._jacobian.load_slope)
+        self._jacobian.load_slope[:] = slope
         return power
 
     def solve_linear_flows(
@@ -240,7 +297,7 @@ class Network:
         vector[:, 0] = np.bincount(structure.bus_node, injection_mw) + np.bincount(first, shift_mw, node_count)
         vector[:, 0] -= np.bincount(second, shift_mw, node_count)
         vector[held_nodes, 0] = newton.HOLDING_PU * held_angle_rad * grid.base_mva
-        factorization.solve_factorized(structure.pattern, self._factor, vector)
+        self._solve_factorized(vector)
         flow_mva = np.outer([1 + 0j, -1], susceptance * (vector[first, 0] - vector[second, 0]) - shift_mw)
         injection_mva = injection_mw.astype(np.complex128)
         if len(held_buses):
@@ -249,29 +306,25 @@ class Network:
         structure.couplers.set_flows(grid, np.zeros(len(injection_mw), np.complex128), injection_mva, flow_mva)
         return flow_mva, vector[structure.bus_node, 0] / grid.base_mva
 
-    def _renew_response(self, share: FloatArray, references: IndexArray) -> None:
+    def _renew_response(self, problem: newton.Problem, references: IndexArray) -> None:
         """Solve for the voltages' response to one unit of slack in every island."""
-        self._references, self._response = references, np.column_stack([share, np.zeros(len(share))])
-        factorization.solve_factorized(self.structure.pattern, self._factor, self._response)
+        self._references, self._response = references, np.zeros((len(problem.power), 2))
+        newton.add_by_index(self._response.view(complex)[:, 0], problem.balancing_nodes, problem.share.astype(complex))
+        self._solve_factorized(self._response)
         smallest = np.abs(self._response[references, 0]).min(initial=np.inf)
-        self._response_gain = float(np.abs(self._response).max() / smallest)
+        self._response_gain = float(max(self._response.max(), -self._response.min()) / smallest)
 
     def _renew_factor(self, flags: ByteArray, voltage: ComplexArray, tolerance: float) -> None:
-        graph, pattern = self.structure.graph, self.structure.pattern
-        self._factor.error[flags != self._flags], self._flags = np.inf, flags
-        newton.renew_branches(graph, voltage, tolerance, self._points, self._factor.error)
+        jacobian = self._jacobian
+        jacobian.factor.error[flags != self._flags], self._flags = np.inf, flags
+        newton.renew_branches(jacobian.graph, voltage, tolerance, jacobian.points, jacobian.factor.error)
         pivot_tolerance_pu = PIVOT_TOLERANCE_PU * tolerance / RENEWAL_TOLERANCE * (self.mode == "ac")
-        newton.renew_columns(
-            graph,
-            pattern,
-            self._admittance,
-            self._points,
-            voltage,
-            self._load_slope,
-            flags,
-            pivot_tolerance_pu,
-            self._factor,
-        )
+        newton.renew_columns(jacobian, voltage, flags, pivot_tolerance_pu)
+
+    def _solve_factorized(self, vector: FloatArray) -> None:
+        jacobian = self._jacobian
+        factorization.substitute_forward(jacobian.pattern, jacobian.factor, jacobian.nodes, vector)
+        factorization.substitute_backward(jacobian.pattern, jacobian.factor, jacobian.nodes, vector)
 
     def compute_flows(
         self, node_voltage: ComplexArray, bus_voltage: ComplexArray, injection_mva: ComplexArray

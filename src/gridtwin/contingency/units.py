@@ -3,6 +3,7 @@
 from dataclasses import dataclass, replace
 
 import numpy as np
+from numpy.typing import NDArray
 
 from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
 from gridtwin.model.grid import Buses, CapabilityCurves, Generators
@@ -101,16 +102,16 @@ def interpolate_reactive_limits(generators: Generators, curves: CapabilityCurves
     return replace(generators, min_q_mvar=min_q_mvar, max_q_mvar=max_q_mvar)
 
 
-def compute_reactive_ranges(generators: Generators) -> FloatArray:
-    """Return the midpoints and the widths in Mvar, shape (2, generator_count)."""
-    min_mvar, max_mvar = np.clip([generators.min_q_mvar, generators.max_q_mvar], -5e4, 5e4)
-    return np.stack([(min_mvar + max_mvar) / 2, np.maximum(max_mvar - min_mvar, 1e-3)])
+def compute_reactive_ranges(generators: Generators) -> tuple[FloatArray, FloatArray]:
+    """Return the midpoints and the widths in Mvar."""
+    min_mvar, max_mvar = generators.min_q_mvar.clip(-5e4, 5e4), generators.max_q_mvar.clip(-5e4, 5e4)
+    return (min_mvar + max_mvar) / 2, np.maximum(max_mvar - min_mvar, 1e-3)
 
 
 def share_reactive_power(
     generators: Generators,
-    rows: IndexArray | BoolArray,
-    group: IndexArray,
+    rows: NDArray[np.integer | np.bool_],
+    group: NDArray[np.integer],
     total_mvar: FloatArray,
     bias_mvar: FloatArray | float = 0.0,
 ) -> FloatArray:
@@ -118,7 +119,7 @@ def share_reactive_power(
 
     The other arrays have one item for each of `rows`.
     """
-    midpoint_mvar, range_mvar = compute_reactive_ranges(generators)[:, rows]
+    midpoint_mvar, range_mvar = (column[rows] for column in compute_reactive_ranges(generators))
     start_mvar = midpoint_mvar + bias_mvar
     deviation_mvar = total_mvar - np.bincount(group, start_mvar)[group]
     return np.asarray(start_mvar + deviation_mvar * range_mvar / np.bincount(group, range_mvar)[group])

@@ -5,7 +5,9 @@ import numpy as np
 from gridtwin.contingency.actions import Outage
 from gridtwin.contingency.cascade import run_cascade, solve_base_case
 from gridtwin.contingency.case import Case
+from gridtwin.contingency.hints import Hints
 from gridtwin.contingency.network import Network
+from gridtwin.contingency.newton import undo_divergence
 from gridtwin.model.grid import Branches, Buses, Generators, Grid, Substations
 from gridtwin.model.tables import create_filled_table
 
@@ -27,4 +29,7 @@ def warm_up_kernels() -> None:
         )
         offsets = np.zeros((2, 1), np.complex128), np.zeros(2), np.zeros(1), np.zeros(2)
         case = Case(grid, is_closed, load_mva, generators, start, network, *unit_columns, *offsets)
-        next(run_cascade(solve_base_case(case, np.zeros((2, 1), np.complex128)), Outage(end_positions={(0, 0): False})))
+        base, hints = solve_base_case(case, np.zeros((2, 1), np.complex128)), Hints()
+        for hints.is_frozen in (False, True):
+            next(run_cascade(base, Outage(end_positions={(0, 0): False}), hints))
+    undo_divergence(np.zeros(2, np.int32), np.ones(1, np.bool_), start, np.zeros((2, 2)), start, np.zeros(2))
