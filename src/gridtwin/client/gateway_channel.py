@@ -15,7 +15,7 @@ from gridtwin.client.gateway_link import Link, SslContextSource
 from gridtwin.client.gateway_translation import Translation
 from gridtwin.client.spool import Location
 from gridtwin.protocol import gateway as wire
-from gridtwin.protocol.batch import HEADER_SIZE, READING_SIZE, Batch
+from gridtwin.protocol.batch import Batch
 
 if TYPE_CHECKING:
     from gridtwin.client.gateway_delivery import Delivery
@@ -44,6 +44,7 @@ class Item(msgspec.Struct, gc=False, eq=False):
     batch: Batch | None
     """None while the only copy is in the spool."""
     reading_count: int
+    message_size: int
     submitted_s: float
     stamp: ClockStamp
     token: Any = None
@@ -57,10 +58,6 @@ class Item(msgspec.Struct, gc=False, eq=False):
     """The cluster knows none of its sensors."""
     source_location: Location | None = None
     """Of the batch that this one was split from. It is retained until this one is spooled or done."""
-
-    @property
-    def message_size(self) -> int:
-        return HEADER_SIZE + self.reading_count * READING_SIZE
 
 
 class Channel:
@@ -93,6 +90,9 @@ class Channel:
     def has_batches_in_flight(self) -> bool:
         return bool(self.in_flight)
 
+    def request_tick(self) -> None:
+        self.delivery.next_tick_s = 0.0
+
     def is_prompt(self) -> bool:
         return self.lag_s < MAX_PROMPT_LAG_S and self._queue_delay_s < MAX_PROMPT_QUEUE_DELAY_S
 
@@ -120,8 +120,8 @@ class Channel:
 
     def can_send(self, now_s: float) -> bool:
         return (
-            self.link.connection is not None
-            and now_s >= self._get_retry_time_s()
+            (connection := self.link.connection) is not None
+            and self.retry_time_s <= now_s >= connection.retry_time_s
             and self.in_flight_bytes < MAX_IN_FLIGHT_BYTES
             and len(self.in_flight) < self._window
         )
@@ -167,10 +167,10 @@ class Channel:
             item = self._abandoned.pop(batch_id, None)
         else:
             now_s = time.monotonic()
-            drift_s = MIN_LATENCY_DRIFT * (now_s - self._response_time_s)
-            self._min_latency_s = min(self._min_latency_s + drift_s, now_s - item.sent_s)
-            self._response_time_s = now_s
-            self._queue_delay_s = now_s - item.sent_s - self._min_latency_s
+            latency_s = now_s - item.sent_s
+            min_latency_s = self._min_latency_s + MIN_LATENCY_DRIFT * (now_s - self._response_time_s)
+            self._min_latency_s = latency_s if latency_s < min_latency_s else min_latency_s
+            self._response_time_s, self._queue_delay_s = now_s, latency_s - self._min_latency_s
             if self._queue_delay_s - 2 * self.lag_s < MAX_QUEUE_DELAY_S:
                 self._window += self._window < MAX_IN_FLIGHT_COUNT
             else:
@@ -252,6 +252,7 @@ class LiveChannel(Channel):
         verdict = self.delivery.callbacks.clock.judge_stamp(item.stamp)
         if verdict.is_undecided:
             self.undecided_items.append(item)
+            self.request_tick()
             return b""
         return self.encode_item(item, verdict, now_s)
 
@@ -265,7 +266,7 @@ class LiveChannel(Channel):
         self.send_queued(time.monotonic())
 
     def handle_acknowledgement(self, batch_id: int) -> None:
-        super().handle_acknowledgement(batch_id)
+        Channel.handle_acknowledgement(self, batch_id)
         if self.queue:
             self.send_queued(time.monotonic())
 
@@ -292,3 +293,4 @@ class LiveChannel(Channel):
     def enqueue_item(self, item: Item) -> None:
         self.queue.append(item)
         self._is_queue_sorted = False
+        self.request_tick()

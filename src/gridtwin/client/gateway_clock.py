@@ -9,8 +9,8 @@ from collections import deque
 from collections.abc import Callable
 from enum import Enum
 from pathlib import Path
-from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from gridtwin.client.gateway_clock_verdicts import (
@@ -49,7 +49,7 @@ class ClockChange(Enum):
     """A new epoch has started. A machine that was suspended with all of its clocks shows this too."""
 
 
-class ClockState(NamedTuple):
+class ClockState(msgspec.Struct, frozen=True, gc=False):
     """The clock at one call of `advance_time`. An epoch is a time in which it ran without a STEP."""
 
     time_us: int
@@ -93,7 +93,7 @@ def convert_time_us(name: str, value: int) -> int:
 class GatewayClock:
     def __init__(self, read_time_us: Callable[[], int], max_idle_s: float, may_be_paused: bool) -> None:
         """More than `max_idle_s` between two calls of `advance_time` is a pause of the process."""
-        self.read_time_us: Callable[[], int] = lambda: convert_time_us("clock()", read_time_us())
+        self._read_time_us = read_time_us
         self.time_us = self.read_time_us()
         """Of the last `advance_time`. It increases strictly within an epoch."""
         self.step_us = 0
@@ -113,6 +113,10 @@ class GatewayClock:
         """By the last sample."""
         self._requested_us, self._sample_interval_us = self._monotonic_us, 0
 
+    def read_time_us(self) -> int:
+        time_us = self._read_time_us()
+        return time_us if type(time_us) is int else convert_time_us("clock()", time_us)
+
     def adopt_boots(self, boots: dict[int, Boot]) -> None:
         """Continue with the samples that earlier processes have saved."""
         for boot_id, boot in boots.items():
@@ -123,6 +127,14 @@ class GatewayClock:
 
     def advance_time(self) -> ClockChange:
         before_us, time_us, after_us = get_monotonic_time_us(), self.read_time_us(), get_monotonic_time_us()
+        if (
+            time_us - after_us <= self._offset_us <= time_us - before_us
+            and after_us - before_us <= MAX_JITTER_US
+            and time_us > self.time_us
+            and after_us - self._monotonic_us <= self._max_idle_us
+        ):  # The usual case of what follows: the offset is unchanged.
+            self.time_us, self._monotonic_us, self.step_us = time_us, after_us, 0
+            return ClockChange.NONE
         # The offset moves only as far as the sample proves, so a delay between these three calls is no step.
         offset_us = min(max(self._offset_us, time_us - after_us), time_us - before_us)
         time_us = max(time_us, after_us + offset_us - MAX_JITTER_US)
@@ -149,8 +161,14 @@ class GatewayClock:
         return ClockChange.ADJUSTMENT if abs(self.step_us) > MAX_JITTER_US else ClockChange.NONE
 
     def get_state(self) -> ClockState:
-        starts_us = self._span_start_us, self._epoch_start_us
-        return ClockState(self.time_us, self._monotonic_us, self._offset_us, *starts_us, self._epoch_number)
+        return ClockState(
+            self.time_us,
+            self._monotonic_us,
+            self._offset_us,
+            self._span_start_us,
+            self._epoch_start_us,
+            self._epoch_number,
+        )
 
     def record_cluster_time(self, time_us: int, requested_us: int) -> None:
         """A log node has read `time_us` from the cluster clock since the monotonic time `requested_us`."""
@@ -192,7 +210,9 @@ class GatewayClock:
         if not newest_time_us:
             offset_us = int(np.frombuffer(batch.body, READING_DTYPE)["stamp"].max(initial=0)) >> 8
             newest_time_us = max(batch.base_time_us + offset_us, batch.reported_until_us)
-        from_us = min(batch.base_time_us, batch.reported_from_us or batch.base_time_us)
+        from_us = batch.reported_from_us if 0 < batch.reported_from_us < batch.base_time_us else batch.base_time_us
+        # A claim does not bound the times of its batch's readings, which may be slightly ahead of it.
+        until_us = newest_time_us + MAX_CLOCK_LEAD_US if batch.reported_until_us else newest_time_us
         epoch_end_us = state.time_us + MAX_CLOCK_LEAD_US
         spans = [(state.span_start_us, epoch_end_us, state.offset_us)]
         for span, epoch_number in self._earlier_spans:
@@ -201,13 +221,11 @@ class GatewayClock:
             elif epoch_number < state.epoch_number:
                 spans.append((span.from_us, min(span.until_us, state.epoch_start_us - 1), span.offset_us))
                 spans.append((max(span.from_us, epoch_end_us + 1), span.until_us, span.offset_us))
-        # A claim does not bound the times of its batch's readings, which may be slightly ahead of it.
-        until_us = newest_time_us + MAX_CLOCK_LEAD_US * bool(batch.reported_until_us)
-        overlaps = tuple(
-            ClockSpan(max(start_us, from_us), min(end_us, until_us), offset_us)
-            for start_us, end_us, offset_us in spans
-            if max(start_us, from_us) <= min(end_us, until_us)
-        )
+        overlaps: tuple[ClockSpan, ...] = ()
+        for start_us, end_us, offset_us in spans:
+            start_us, end_us = start_us if start_us > from_us else from_us, end_us if end_us < until_us else until_us
+            if start_us <= end_us:
+                overlaps += (ClockSpan(start_us, end_us, offset_us),)
         return ClockStamp(self.boot_id, state.monotonic_us, newest_time_us, overlaps, is_invalidation)
 
     def create_backlog_stamp(self) -> ClockStamp:
@@ -223,7 +241,8 @@ class GatewayClock:
     def encode_batch(self, batch: Batch, batch_id: int, stamp: ClockStamp, verdict: Verdict) -> bytes:
         """Return the message for `batch`. Provisional times go with the present time of the clock that gave them."""
         offset_us = verdict.provisional_offset_us
-        batch = apply_verdict(batch, verdict, stamp.is_invalidation)
+        if verdict.flagged_ranges:
+            batch = apply_verdict(batch, verdict, stamp.is_invalidation)
         if offset_us is None:
             return encode_batch(batch, batch_id, get_monotonic_time_us() + self._offset_us, IS_JUDGED)
         return encode_batch(batch, batch_id, get_monotonic_time_us() + offset_us)

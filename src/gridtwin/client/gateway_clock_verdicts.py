@@ -84,7 +84,7 @@ class ClockStamp(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The verdict in a record of release 0.4.0."""
 
 
-class Verdict(NamedTuple):
+class Verdict(msgspec.Struct, frozen=True, gc=False):
     is_undecided: bool
     provisional_offset_us: int | None
     """The lowest offset of the times that need a prompt arrival as their proof, or None without any."""
@@ -200,6 +200,22 @@ def judge_time(boot: Boot, monotonic_us: int, offset_us: int) -> ClockStatus:
 
 def judge_stamp(boot: Boot, stamp: ClockStamp) -> Verdict:
     """Judge a batch. The work depends on the spans and samples that it overlaps, and not on its readings."""
+    # Nearly every batch has one span, of a clock that was right at the last sample, and lies after that sample.
+    if len(stamp.spans) == 1 and boot.samples and stamp.fixed_status is None:
+        from_us, _, offset_us = stamp.spans[0]
+        _, received_us, min_offset_us, max_offset_us = boot.samples[-1]
+        if (
+            received_us < from_us - offset_us
+            and received_us < stamp.monotonic_us <= (boot.extrapolation_end_us or 0)
+            and max_offset_us - MAX_CLOCK_LEAD_US <= offset_us <= min_offset_us + MAX_CLOCK_LEAD_US
+            and stamp.newest_time_us <= stamp.monotonic_us + min_offset_us + MAX_CLOCK_LEAD_US
+        ):
+            return Verdict(False, offset_us if boot.may_be_paused else None, [])
+    return judge_spans(boot, stamp)
+
+
+def judge_spans(boot: Boot, stamp: ClockStamp) -> Verdict:
+    """The general case of `judge_stamp`."""
     if stamp.fixed_status is not None:
         return Verdict(False, None, [(0, MAX_EVENT_TIME_US, stamp.fixed_status)] if stamp.fixed_status else [])
     is_undecided, provisional_offset_us, flagged_ranges = False, None, []

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import structlog
 
 from gridtwin.client.gateway_addresses import AddressBook
-from gridtwin.client.gateway_channel import MAX_LIVE_AGE_S, SPOOL_DELAY_S, Item, LiveChannel
+from gridtwin.client.gateway_channel import LIVE_TIMEOUT_S, MAX_LIVE_AGE_S, SPOOL_DELAY_S, Item, LiveChannel
 from gridtwin.client.gateway_clock import GatewayClock
 from gridtwin.client.gateway_clock_verdicts import ClockStamp
 from gridtwin.client.gateway_link import SslContextSource
@@ -19,7 +19,7 @@ from gridtwin.client.spool import Spool
 from gridtwin.client.spool_metadata import SENSOR_TABLE_KEY, MetadataWriter
 from gridtwin.client.spool_records import SpoolRecord
 from gridtwin.protocol import gateway as wire
-from gridtwin.protocol.batch import HEADER_SIZE, Batch
+from gridtwin.protocol.batch import HEADER_SIZE, READING_SIZE, Batch
 
 __all__ = ["BacklogSource", "Callbacks", "Delivery"]
 
@@ -42,6 +42,8 @@ class Delivery:
         self, addresses: AddressBook, get_ssl_context: SslContextSource, spool: Spool | None, callbacks: Callbacks
     ) -> None:
         self.callbacks = callbacks
+        self.next_tick_s = 0.0
+        """Before this time `handle_tick` has nothing urgent to do."""
         self.live = LiveChannel(self, addresses, get_ssl_context)
         self.replay = ReplayChannel(self, addresses, get_ssl_context)
         self.buffered_bytes = 0
@@ -61,7 +63,8 @@ class Delivery:
             self.unacknowledged_count += 1
             self.unacknowledged_reading_count += location.reading_count
             stamp = stamp or callbacks.clock.create_backlog_stamp()
-            self.replay.enqueue_item(Item(None, location.reading_count, 0.0, stamp, location=location))
+            size = HEADER_SIZE + location.reading_count * READING_SIZE
+            self.replay.enqueue_item(Item(None, location.reading_count, size, 0.0, stamp, location=location))
 
     def submit_live(self, batch: Batch, stamp: ClockStamp) -> None:
         now_s = time.monotonic()
@@ -70,6 +73,7 @@ class Delivery:
             live.write_message(live.encode_if_decided(item, now_s))
         else:
             live.queue.append(item)
+            self.next_tick_s = 0.0
 
     def submit_replay(self, batch: Batch, stamp: ClockStamp) -> None:
         self.replay.enqueue_item(self.create_item(batch, time.monotonic(), stamp))
@@ -119,6 +123,8 @@ class Delivery:
 
     def handle_tick(self, now_s: float, lag_s: float) -> None:
         """`lag_s` is how late this process ran the tick; responses may have waited in its sockets meanwhile."""
+        if now_s < self.next_tick_s:
+            return
         live, replay = self.live, self.replay
         live.lag_s = lag_s
         if live.undecided_items and now_s - live.undecided_items[0].submitted_s > MAX_LIVE_AGE_S:
@@ -136,6 +142,10 @@ class Delivery:
             has_sensor_table = not self.metadata_writer.is_pending(SENSOR_TABLE_KEY)  # It defines the wire indices.
             if has_sensor_table and (items := self._take_unspooled(now_s - SPOOL_DELAY_S)):
                 self._spool_task = asyncio.create_task(self._spool_in_background(items))
+        has_replay = replay.source is not None or replay.queue or replay.link.is_open
+        if live.link.is_settled and not (live.queue or live.undecided_items or has_replay):
+            oldest_s = next(iter(live.in_flight.values())).sent_s if live.in_flight else now_s
+            self.next_tick_s = oldest_s + LIVE_TIMEOUT_S  # No batch, sent or not, can time out earlier.
 
     def close_links(self) -> None:
         self.live.link.close()
@@ -157,8 +167,9 @@ class Delivery:
             await self._spool_items(items)
 
     def create_item(self, batch: Batch, now_s: float, stamp: ClockStamp) -> Item:
-        item = Item(batch, batch.reading_count, now_s, stamp, batch.token)
-        self.buffered_bytes += HEADER_SIZE + len(batch.body)
+        size = len(batch.body)
+        item = Item(batch, size // READING_SIZE, HEADER_SIZE + size, now_s, stamp, batch.token)
+        self.buffered_bytes += HEADER_SIZE + size
         self.unacknowledged_count += 1
         self.unacknowledged_reading_count += item.reading_count
         if self._spool is not None:
@@ -176,7 +187,8 @@ class Delivery:
             item.batch = None
         if item.location is not None and self._spool is not None:
             self._spool.release_batch(item.location)
-        self._release_source(item)
+        if item.source_location is not None:
+            self._release_source(item)
 
     def _release_source(self, item: Item) -> None:
         if item.source_location is not None and self._spool is not None:

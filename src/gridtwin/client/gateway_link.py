@@ -71,6 +71,9 @@ class LinkOwner(Protocol):
 
     def has_batches_in_flight(self) -> bool: ...
 
+    def request_tick(self) -> None:
+        """The link is no longer settled."""
+
     def is_prompt(self) -> bool:
         """Return whether this process runs its ticks on time, and the last acknowledgement had its usual delay."""
 
@@ -120,6 +123,7 @@ class Link:
         self._next_attempt_s = 0.0
         self._switch_time_s = float("-inf")
         self._must_switch = False
+        self._has_standby = False
         self._standby_delay_s, self._next_standby_s = STANDBY_DELAY_S, math.inf
         self._move: tuple[Connection, float] | None = None
         """The standby that is to be used once it has answered, and when that was requested."""
@@ -148,11 +152,13 @@ class Link:
         """Move to another replica as soon as one answers. The present one is unavailable until `retry_time_s`."""
         if self.connection is not None:
             self.connection.retry_time_s = max(self.connection.retry_time_s, retry_time_s)
-        self._must_switch, self.is_settled = True, False
+        self._must_switch = True
+        self._unsettle()
 
     def request_move(self, address: Address) -> None:
         """Use the node that advertises `address` once it answers. Without a connection, open one for later."""
-        now_s, self.is_settled = time.monotonic(), False
+        now_s = time.monotonic()
+        self._unsettle()
         target = next((item for item in self._list_other_standbys() if item.node_address == address), None)
         if target is None and (self._list_unused_addresses() or len(self.addresses) == 1):
             self._move_target = address
@@ -180,8 +186,8 @@ class Link:
             self._timeout_s = max(self._min_timeout_s, self._timeout_s * TIMEOUT_DECAY)
             if self._move is not None:
                 self._advance_move(self._move[0], now_s - self._move[1], now_s)
-            is_prepared = self._prepare_standby(now_s) and self._move is None
-            self.is_settled = is_prepared and self._timeout_s == self._min_timeout_s
+            self._has_standby = self._has_standby or self._prepare_standby(now_s)
+            self.is_settled = self._has_standby and self._move is None and self._timeout_s == self._min_timeout_s
 
     def handle_loss(self, connection: Connection, error: GridtwinError) -> None:
         is_in_use = connection is self.connection
@@ -190,10 +196,15 @@ class Link:
             self._leave_connection()
         if self._standbys.get(connection.address) is connection:
             del self._standbys[connection.address]
-            self.is_settled, self._standby_delay_s = False, max(self._standby_delay_s, LOST_STANDBY_DELAY_S)
+            self._unsettle()
+            self._standby_delay_s = max(self._standby_delay_s, LOST_STANDBY_DELAY_S)
             self._schedule_standby(time.monotonic())
         if is_in_use:
             self.handle_tick(time.monotonic())
+
+    def _unsettle(self) -> None:
+        self.is_settled = self._has_standby = False
+        self.owner.request_tick()
 
     def _schedule_standby(self, now_s: float) -> None:
         self._next_standby_s = now_s + min(self._standby_delay_s, MAX_STANDBY_DELAY_S) * random.uniform(1.0, 3.0)
@@ -211,7 +222,8 @@ class Link:
         """Return whether the link has the standby connection that it needs."""
         assert self.connection is not None
         assert self.connection.welcome is not None
-        replicas, standbys = self.connection.welcome.replicas, self._list_other_standbys()
+        replicas = self.connection.welcome.replicas
+        standbys = self._list_other_standbys() if self._standbys else []
         if not self._is_live or len(replicas) < 2 or (standbys and self._move_target is None):
             return True
         # A handshake that is not urgent must not take CPU time from a process or a node that is short of it.
@@ -257,7 +269,8 @@ class Link:
         self._timeout_s = min(2 * self._timeout_s, MAX_TIMEOUT_FACTOR * self._min_timeout_s)
 
     def _leave_connection(self, is_move: bool = False) -> None:
-        connection, self.connection, self.is_settled, self._move = self.connection, None, False, None
+        connection, self.connection, self._move = self.connection, None, None
+        self._unsettle()
         if connection is not None:
             connection.is_responsive = is_move or self._must_switch  # A node that refuses batches is not silent.
             self._keep_standby(connection)

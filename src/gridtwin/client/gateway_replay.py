@@ -58,6 +58,7 @@ class ReplayChannel(Channel):
         self.queue.append(item)
         self._queued_reading_count += item.reading_count or 1
         item.is_waiting_for_credit = True
+        self.request_tick()
         self.delivery.unload_item(item)
 
     def can_send(self, now_s: float) -> bool:
