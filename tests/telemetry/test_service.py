@@ -1,6 +1,6 @@
 import asyncio
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -15,7 +15,7 @@ from gridtwin.telemetry.table import TelemetryTable
 from tests.telemetry.support import GATEWAY_IDS, NOW_US, FrameView, create_payload, create_system
 
 
-def create_service(min_complete_age_s=0.0, notify_peer=lambda notice: None):
+def create_service(min_complete_age_s=0.0, notify_peer=lambda notice: None, expedite_commits=None):
     clock = SimpleNamespace(get_time_us=lambda: NOW_US)
     node, peer = SimpleNamespace(name="a"), SimpleNamespace(name="b")
     context = SimpleNamespace(system=create_system(), config=SimpleNamespace(shard_count=1), node=node, clock=clock)
@@ -26,7 +26,7 @@ def create_service(min_complete_age_s=0.0, notify_peer=lambda notice: None):
         get_members=lambda: (node, peer),
         get_peer_client=lambda name, channel: SimpleNamespace(notify=notify_peer),
     )
-    service = FrameService(context, replica)
+    service = FrameService(context, replica, expedite_commits)
     service.models.active.table = TelemetryTable(service.models.active.layout, [0, 1], NOW_US - 3_000_000)
     return service
 
@@ -80,6 +80,16 @@ async def test_frames_are_built_without_flushes_that_do_not_arrive_in_time():
     add_flushes(service, -0.03)
     response = await service._handle_frames(FramesRequest([0, 1], NOW_US - 10_000, [], "", 0.01))
     assert set(decode_columns(response.columns, {}).gateway_age_us) == {20_000}
+
+
+async def test_the_urgent_requests_of_one_attempt_expedite_the_commits_once():
+    service = create_service(expedite_commits=(expedite_commits := Mock()))
+    add_flushes(service, -0.03)
+    await service._handle_frames(FramesRequest([0], NOW_US - 20_000, [], "", 0.001))
+    expedite_commits.assert_not_called()
+    for area in (0, 1):
+        await service._handle_frames(FramesRequest([area], NOW_US - 10_000, [], "", 0.001, True))
+    expedite_commits.assert_called_once()
 
 
 async def test_each_step_is_reported_once_and_only_to_the_leader():

@@ -17,6 +17,8 @@ MAX_HEDGE_DELAY_S = 0.2
 RETRY_DELAY_S = 0.01
 MAX_WATERMARK_WAIT_S = 0.2
 """With the time to build the frames, it stays below that at which a worker reports a delay."""
+MIN_URGENT_LEAD_S = 0.001
+"""As-of times are rounded by up to this. Attempts that follow each other without a pause have no other lead."""
 PROGRESS_HEDGE_DELAY_S = 0.08
 
 
@@ -51,7 +53,7 @@ class FrameClient:
         lead_s, max_wait_s = (
             (0.0, 0.0) if lead_us is None else (lead_us / 1e6, min(MAX_WATERMARK_WAIT_S, timeout_s / 2))
         )
-        request = FramesRequest(list(areas), as_of_us, previous_cuts, model_hash, max_wait_s)
+        request = FramesRequest(list(areas), as_of_us, previous_cuts, model_hash, max_wait_s, lead_s > MIN_URGENT_LEAD_S)
         # With a fixed delay, saturated replicas would all build every frame, which keeps them saturated.
         hedge_delay_s = lead_s + min(max(HEDGE_DELAY_S, 2 * self._latency_s[shard]), MAX_HEDGE_DELAY_S)
         start_s = time.monotonic()
