@@ -86,3 +86,13 @@ def test_settings_may_appear_and_disappear_between_keyframes(keyframe_count, del
     assert decoded.rejections.tolist() == state.rejections.tolist()
     for name in settings.dtype.names:
         np.testing.assert_allclose(decoded.settings[name], state.settings[name], atol=1.1e-6)
+
+
+def test_sigma_codes_are_the_rounded_logarithms_of_the_format():
+    state = create_unknown_state(5000, 0, 0)
+    sigma = np.geomspace(1e-9, 10, len(state.buses)).astype(np.float32)
+    state.buses[:, 0] = (1.0, 0.0, Label.INFERRED, 0, 0)
+    state.buses["sigma"][:, 0] = sigma
+    keyframe, _ = encode_keyframe(state, 100)
+    codes = keyframe.image[state.buses.size :][: len(sigma)]
+    assert codes.tolist() == np.rint(5 * np.log2(16 * ((sigma * np.float64(1e6)) ** 2 + 1 / 12))).tolist()

@@ -24,6 +24,8 @@ STEP_NOTICE_S = 0.1
 """A step is known about this long before its attempt is due. A periodic attempt is postponed by as much."""
 FOLLOW_UP_FACTOR = 2.0
 """After a step, the interval is this multiple of the time since its attempt, since searches conclude in that time."""
+FOLLOW_UP_PAUSE_S = 0.04
+"""After the solve of a step's attempt, in which its version is stored, committed and delivered without competition."""
 MAX_PENDING_STEP_COUNT = 256
 BACKLOG_INTERVAL_S = 0.17
 BACKLOG_PAUSE_S = 0.05
@@ -78,7 +80,7 @@ class AttemptSchedule:
     def get_delay_s(self, now_s: float, clock_us: int) -> float:
         """Return when `plan_attempt`, which has just returned None, may return a plan without further progress."""
         step_delay_s = (min(self._step_times_us, default=math.inf) + self._min_lag_us - clock_us) / 1e6
-        delays_s = step_delay_s, self._get_due_time_s(False) - now_s
+        delays_s = step_delay_s, self._get_due_time_s(False, False) - now_s, self._get_due_time_s(True, False) - now_s
         return min((delay_s for delay_s in delays_s if delay_s > 0), default=math.inf)
 
     def record_solved(self, now_s: float) -> None:
@@ -101,7 +103,7 @@ class AttemptSchedule:
         due_steps_us = [time_us for time_us in self._step_times_us if time_us <= max_step_us]
         is_new_step = max(due_steps_us, default=0) > previous_as_of_us
         is_isolated_step = is_new_step and self._step_started_at_s < self._started_at_s
-        if not (is_due or is_isolated_step or now_s >= self._get_due_time_s(bool(due_steps_us))):
+        if not (is_due or is_isolated_step or now_s >= self._get_due_time_s(bool(due_steps_us), is_new_step)):
             return None
         target_us = complete_us
         if due_steps_us:
@@ -117,11 +119,14 @@ class AttemptSchedule:
         lead_us = max(as_of_us - expected_us, 0) if as_of_us <= target_us else None
         return AttemptPlan(as_of_us, lead_us, is_isolated_step and not self.has_search_backlog)
 
-    def _get_due_time_s(self, has_due_step: bool) -> float:
+    def _get_due_time_s(self, has_due_step: bool, is_new_step: bool) -> float:
+        """A due step that is not new has arrived late, or was reported after its attempt had started."""
         interval_s = 0.0
         if not has_due_step:
             interval_s = min(FOLLOW_UP_FACTOR * (self._started_at_s - self._step_started_at_s), IDLE_VERSION_INTERVAL_S)
             interval_s += STEP_NOTICE_S * bool(self._step_times_us)
+        if not is_new_step and self._step_started_at_s == self._started_at_s:
+            interval_s = max(interval_s, self._solved_at_s - self._started_at_s + FOLLOW_UP_PAUSE_S)
         if not self.has_search_backlog:
             return self._started_at_s + interval_s
         duration_s = max(self._solved_at_s - self._started_at_s, self.min_interval_s, BACKLOG_INTERVAL_S)

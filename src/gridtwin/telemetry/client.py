@@ -53,7 +53,9 @@ class FrameClient:
         lead_s, max_wait_s = (
             (0.0, 0.0) if lead_us is None else (lead_us / 1e6, min(MAX_WATERMARK_WAIT_S, timeout_s / 2))
         )
-        request = FramesRequest(list(areas), as_of_us, previous_cuts, model_hash, max_wait_s, lead_s > MIN_URGENT_LEAD_S)
+        request = FramesRequest(
+            list(areas), as_of_us, previous_cuts, model_hash, max_wait_s, lead_s > MIN_URGENT_LEAD_S
+        )
         # With a fixed delay, saturated replicas would all build every frame, which keeps them saturated.
         hedge_delay_s = lead_s + min(max(HEDGE_DELAY_S, 2 * self._latency_s[shard]), MAX_HEDGE_DELAY_S)
         start_s = time.monotonic()

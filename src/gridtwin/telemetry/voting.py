@@ -153,13 +153,20 @@ def exclude_unusable_readings(
     slots, is_excluded, excluded_count = arrays.slots, arrays.is_excluded, 0
     min_stamp = max(as_of_us - MAX_READING_AGE_US, 1) << 8
     for area in areas:
-        start, end = sensor_start[area], sensor_start[area + 1]
+        # Unsigned indices need no test for a negative value, which would take most of these loops' time.
+        start, end = np.uint64(sensor_start[area]), np.uint64(sensor_start[area + 1])
         for sensor in range(start, end):
             is_excluded[sensor] = False
+        has_future = area_has_future[area]
+        is_plain = not has_future
         for sensor in suppressed_sensors:
             if start <= sensor < end:
-                is_excluded[sensor] = True
-        has_future = area_has_future[area]
+                is_excluded[sensor], is_plain = True, False
+        quality_bits = 0
+        for sensor in range(start, end):
+            quality_bits |= slots[sensor]["stamp"]
+        if is_plain and quality_bits & 0xFF == 0:
+            continue
         for sensor in range(start, end):
             stamp = slots[sensor]["stamp"]
             if not (stamp & 0xFF or has_future or is_excluded[sensor]):

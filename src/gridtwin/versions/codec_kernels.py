@@ -1,11 +1,10 @@
 """Kernels that convert between states, integer images and zigzag varints. `versions.codec` describes the format."""
 
-import math
-
 import numpy as np
 
 from gridtwin.arrays import ByteArray, FloatArray, Int64Array, RecordArray
-from gridtwin.jit import compile_kernel
+from gridtwin.intrinsics import store_word
+from gridtwin.jit import compile_inline_kernel, compile_kernel, compile_leaf_kernel
 from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.state import Reason
 
@@ -18,8 +17,20 @@ ANALOG_FIELD_COUNT = 3
 ENERGIZED_FIELD_COUNT = 3
 BREAKER_FIELD_COUNT = 8
 
+_MANTISSA_BOUNDS = tuple(int((2 ** ((index + 0.5) / 5) - 1) * 2**52) for index in range(5))
 
-@compile_kernel
+
+@compile_inline_kernel
+def _get_sigma_code(sigma_steps: float) -> int:
+    """Return round(5 * log2(16 * variance)), from the bits of its argument: a logarithm took half of the time."""
+    bits = np.float64(16 * (sigma_steps * sigma_steps + 1 / 12)).view(np.int64)  # Rounding adds a variance of 1 / 12.
+    code, mantissa = 5 * ((bits >> 52) - 1023), bits & (1 << 52) - 1
+    for bound in _MANTISSA_BOUNDS:
+        code += mantissa > bound
+    return int(code)
+
+
+@compile_leaf_kernel
 def quantize_analog(table: RecordArray, scales: FloatArray, image: Int64Array, offset: int) -> int:
     """Write the values, sigma codes and statuses of `table` to `image`, each by column. Returns the next offset."""
     row_count, column_count = table.shape
@@ -35,14 +46,13 @@ def quantize_analog(table: RecordArray, scales: FloatArray, image: Int64Array, o
                 if abs(steps) < MAX_VALUE_STEPS and 0 <= sigma_steps <= SIGMA_STEPS[255]:
                     value = round(steps)
                     if sigma_steps > 0 or abs(steps - value) > 1e-6:
-                        # Rounding adds the variance of a uniform error, 1 / 12.
-                        code = round(5 * math.log2(16 * (sigma_steps * sigma_steps + 1 / 12)))
+                        code = _get_sigma_code(sigma_steps)
                 else:
                     status = np.int64(UNREPRESENTABLE_REASON << 10)
             index = offset + column * row_count + row
-            image[index] = value
-            image[index + count] = code
-            image[index + 2 * count] = status
+            image[np.uint64(index)] = value
+            image[np.uint64(index + count)] = code
+            image[np.uint64(index + 2 * count)] = status
     return int(offset + ANALOG_FIELD_COUNT * count)
 
 
@@ -157,17 +167,20 @@ def restore_state(
 @compile_kernel
 def pack_differences(image: Int64Array, base: Int64Array) -> ByteArray:
     """Return image - base as zigzag LEB128 varints. A `base` shorter than `image` is extended with zeros."""
-    data = np.empty(10 * len(image), np.uint8)
+    data = np.empty(10 * len(image) + 8, np.uint8)
     size = 0
-    for index in range(len(image)):
+    for index in range(np.uint64(len(image))):
         difference = image[index] - base[index] if index < len(base) else image[index]
         code = (difference << 1) ^ (difference >> 63)
-        while code > 127:
+        while code >= 1 << 21:
             data[size] = (code & 127) | 128
             size += 1
             code >>= 7
-        data[size] = code
-        size += 1
+        # Without a branch, because the length of a noisy value is unpredictable.
+        has_second, has_third = np.int64(code >= 1 << 7), np.int64(code >= 1 << 14)
+        word = code & 127 | (code >> 7 & 127) << 8 | code >> 14 << 16 | has_second << 7 | has_third << 15
+        store_word(data, size, word)
+        size += 1 + int(has_second + has_third)
     return data[:size]
 
 
