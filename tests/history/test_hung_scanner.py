@@ -16,11 +16,11 @@ async def test_only_the_first_scan_waits_for_a_hung_scanner(monkeypatch):
         response, is_probe = asyncio.get_running_loop().create_future(), isinstance(request, messages.ProbeScanner)
         if not is_probe:
             scanned_names.append(member.name)
-        if is_probe or member.name != "a":
+        if is_probe or member.name != "c":
             response.set_result(None)
         return response
 
     client = shard_client.ScanClient(Mock(get_members=lambda _: members, call_member=call_member))
     for _ in range(3):
         await client._scan_shard(0, Mock(), bytes)
-    assert scanned_names.count("a") == 1
+    assert scanned_names.count("c") == 1
