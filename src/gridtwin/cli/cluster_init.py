@@ -6,7 +6,7 @@ from typing import Annotated, Any
 
 import typer
 
-from gridtwin.cli.estimate import FrequencyOption
+from gridtwin.cli.model_options import FrequencyOption
 from gridtwin.cli.options import ConfigArgument
 from gridtwin.errors import InvalidInputError
 

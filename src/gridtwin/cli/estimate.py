@@ -6,19 +6,10 @@ from typing import Annotated
 
 import typer
 
-from gridtwin.cli import model_changes
+from gridtwin.cli import model_changes, model_checks
+from gridtwin.cli.model_options import FrequencyOption, ModelArgument, SensorsOption, refuse_input_as_output
 from gridtwin.runtime.process import suspend_garbage_collection
 
-ModelArgument = Annotated[
-    Path,
-    typer.Argument(
-        metavar="MODEL", help="A MATPOWER case, a pandapower or power-grid-model JSON file, or a system directory."
-    ),
-]
-SensorsOption = Annotated[Path | None, typer.Option(help="The sensor CSV. It replaces the model's own measurements.")]
-FrequencyOption = Annotated[
-    float | None, typer.Option(help="The grid's frequency, for a model file that does not state it.")
-]
 AreasOption = Annotated[
     int | None, typer.Option(min=1, show_default="one per 128 buses", help="The largest number of areas.")
 ]
@@ -46,7 +37,6 @@ def estimate_state(
     ] = False,
 ) -> None:
     """Estimate the state once from files, in one process."""
-    from gridtwin.errors import InvalidInputError
     from gridtwin.model.export import export_state, get_file_format
     from gridtwin.model.files import write_file
     from gridtwin.model.state import Label
@@ -54,10 +44,7 @@ def estimate_state(
 
     file_format = get_file_format(output)
     as_of_us = None if as_of is None else parse_time(as_of, "--as-of")
-    if output.is_file() and any(
-        path and path.exists() and output.samefile(path) for path in (model, sensors, readings)
-    ):
-        raise InvalidInputError(f"output={str(output)!r} is also an input file; expected another path")
+    refuse_input_as_output(output, model, sensors, readings)
     from gridtwin.cli.compilation_progress import report_compilation
     from gridtwin.offline import estimate_files
 
@@ -110,6 +97,8 @@ def register(app: typer.Typer) -> None:
     app.command("estimate")(estimate_state)
     model_app = typer.Typer(no_args_is_help=True, help="Prepare grid models, and change a cluster's.")
     model_app.command("import")(import_model)
+    model_app.command("check")(model_checks.check_model)
+    model_app.command("points")(model_checks.write_points)
     model_app.command("apply")(model_changes.apply_model)
     model_app.command("list")(model_changes.list_models)
     app.add_typer(model_app, name="model")

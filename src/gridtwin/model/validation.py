@@ -1,8 +1,8 @@
 """Checks of a grid and its sensors. Each error names the element, the field and the value."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import fields
-from typing import Any
+from typing import Any, NoReturn
 
 import numpy as np
 from numpy.typing import NDArray
@@ -36,24 +36,41 @@ def format_value(value: Any) -> str:
     return text if len(text) <= 80 else f"{text[:77]}..."
 
 
+class InvalidRowsError(InvalidInputError):
+    """Its message describes the first of several invalid rows."""
+
+    ids: NDArray[Any]
+    describe_row: Callable[[int], str]
+    """Takes an index into `ids`."""
+
+
+def _raise_for_rows(ids: NDArray[Any], describe_row: Callable[[int], str], suffix: str = "") -> NoReturn:
+    error = InvalidRowsError(describe_row(0) + suffix)
+    error.ids, error.describe_row = ids, describe_row
+    raise error
+
+
 def require_rows(
     is_valid: BoolArray, element: str, ids: NDArray[Any], field: str, values: NDArray[Any], expected: str
 ) -> None:
-    """Raise InvalidInputError for the first row that is not valid."""
+    """Raise InvalidRowsError for the rows that are not valid."""
     if not is_valid.all():
         rows = np.flatnonzero(~is_valid)
-        others = f" ({len(rows) - 1} more rows have this error)" if len(rows) > 1 else ""
-        raise InvalidInputError(
-            f"{element} {format_value(ids[rows[0]])}: {field}={format_value(values[rows[0]])}; "
-            f"expected {expected}{others}"
-        )
+
+        def describe_row(index: int) -> str:
+            key, value = format_value(ids[rows[index]]), format_value(values[rows[index]])
+            return f"{element} {key}: {field}={value}; expected {expected}"
+
+        _raise_for_rows(ids[rows], describe_row, f" ({len(rows) - 1} more rows have this error)" * (len(rows) > 1))
 
 
 def require_unique(element: str, ids: NDArray[Any]) -> None:
     ordered = np.sort(ids, kind="stable")
-    duplicates = ordered[1:][ordered[1:] == ordered[:-1]]
+    duplicates = np.unique(ordered[1:][ordered[1:] == ordered[:-1]])
     if len(duplicates):
-        raise InvalidInputError(f"{element} {format_value(duplicates[0])} is defined more than once")
+        _raise_for_rows(
+            duplicates, lambda index: f"{element} {format_value(duplicates[index])} is defined more than once"
+        )
 
 
 def validate_grid(grid: Grid) -> None:

@@ -92,6 +92,7 @@ class JsonEncoder:
         return [
             *(b'{"id":', _encode_numbers(buses.id[rows.system_index])),
             *(b',"name":', _encode_texts(buses.name[rows.system_index])),
+            *_encode_source_ids(buses.source_id, rows),
             *(b',"area":', _encode_numbers(rows.area)),
             *_encode_analog_columns(BUS_COLUMNS, state.buses, rows),
             *(b',"energized":{"value":', _encode_choices([False, True], energized["value"], energized["label"])),
@@ -105,6 +106,7 @@ class JsonEncoder:
         return [
             *(b'{"id":', _encode_numbers(branches.id[index])),
             *(b',"name":', _encode_texts(branches.name[index])),
+            *_encode_source_ids(branches.source_id, rows),
             *(b',"area":', _encode_numbers(rows.area)),
             *(b',"from_bus_id":', _encode_numbers(bus_id[branches.from_bus_index[index]])),
             *(b',"to_bus_id":', _encode_numbers(bus_id[branches.to_bus_index[index]])),
@@ -132,6 +134,12 @@ class JsonEncoder:
             *(b',"last_reported_time":', _encode_times(report_time_us)),
             b"}",
         ]
+
+
+def _encode_source_ids(source_id: TextArray, rows: Rows) -> _Fragments:
+    """A model whose file has integer IDs has a column of empty texts, which is one byte wide."""
+    is_declared = source_id.itemsize > 1 or source_id[:1].tobytes() not in (b"", b"\0")
+    return [b',"source_id":', _encode_texts(source_id[rows.system_index])] if is_declared else []
 
 
 def _encode_rows(rows: Rows, encode_chunk: Callable[[Rows], _Fragments]) -> list[bytes]:

@@ -3,6 +3,7 @@
 import json
 import math
 import os
+import re
 from dataclasses import fields, replace
 from pathlib import Path
 from typing import Any
@@ -16,6 +17,8 @@ from gridtwin.model.importers.matpower import parse_matpower
 from gridtwin.model.importers.measurements import Model
 from gridtwin.model.importers.pandapower import parse_pandapower
 from gridtwin.model.importers.power_grid_model import parse_power_grid_model
+from gridtwin.model.importers.powsybl.conversion import SUFFIXES as POWSYBL_SUFFIXES
+from gridtwin.model.importers.powsybl.conversion import read_powsybl
 from gridtwin.model.importers.switches import mark_switches
 from gridtwin.model.sensors import Readings, Sensors
 from gridtwin.model.settings import TAP_PARAMETERS
@@ -23,6 +26,10 @@ from gridtwin.model.storage import MANIFEST_NAME, load_system
 from gridtwin.model.tables import Table, concatenate_tables, join_text, select_rows
 from gridtwin.model.validation import validate_grid, validate_sensors
 
+FORMAT_LIST = (
+    "a MATPOWER case (.m), a pandapower or power-grid-model file (.json), PSS/E (.raw, .rawx), CGMES (.zip), "
+    "XIIDM (.xiidm, .xml), or a system directory"
+)
 _MAX_BASE_MVA = 100.0
 _MAX_MEDIAN_IMPEDANCE_PU = 0.5
 
@@ -40,13 +47,11 @@ def read_model(path: Path, frequency_hz: float | None = None) -> Model:
     if path.is_dir() or path.name == MANIFEST_NAME:
         system = load_system(path if path.is_dir() else path.parent)
         return Model(system.grid, system.sensors)
-    content = read_file(path)
+    content = None if path.suffix.lower() in POWSYBL_SUFFIXES and path.is_file() else read_file(path)
     try:
         # Validation reports the non-finite values that extreme inputs produce.
         with np.errstate(all="ignore"):
-            text = decode_text(content)
-            is_json = path.suffix.lower() == ".json" or text.lstrip().startswith("{")
-            model = _parse_json(text, frequency_hz) if is_json else Model(parse_matpower(text))
+            model = read_powsybl(path) if content is None else _parse_text(decode_text(content), path, frequency_hz)
         model = _repair_unused_branches(replace(model, grid=mark_switches(_open_self_loops(model.grid))))
         validate_grid(model.grid)
         if model.sensors is not None:
@@ -54,6 +59,14 @@ def read_model(path: Path, frequency_hz: float | None = None) -> Model:
     except InvalidInputError as error:
         raise InvalidInputError(f"{path}: {error}") from error
     return replace(model, grid=_normalize_base(model.grid))
+
+
+def _parse_text(text: str, path: Path, frequency_hz: float | None) -> Model:
+    if path.suffix.lower() == ".json" or text.lstrip().startswith("{"):
+        return _parse_json(text, frequency_hz)
+    if path.suffix.lower() == ".m" or re.search(r"^\s*function\b|\.\s*(bus|baseMVA)\s*=", text, re.MULTILINE):
+        return Model(parse_matpower(text))
+    raise InvalidInputError(f"the format is unknown; expected {FORMAT_LIST}")
 
 
 def _parse_json(text: str, frequency_hz: float | None) -> Model:

@@ -46,6 +46,8 @@ class CsvTable:
         self, content: bytes, required: Sequence[str], optional: Sequence[str] = (), aliases: Mapping[str, str] = {}
     ) -> None:
         """`aliases` has a regular expression for the other headers of an optional column."""
+        self.invalid_rows: dict[int, str] | None = None
+        """If the caller sets it, `require` records each row's first error here, by index, instead of raising it."""
         text = decode_text(content)
         header_start, header_end, self._delimiter, names = find_header(text, required)
         for name in optional:
@@ -78,8 +80,14 @@ class CsvTable:
         return len(self._rows)
 
     def require(self, is_valid: BoolArray, name: str, expected: str) -> None:
-        if not is_valid.all():
-            raise InvalidInputError(self.describe_cell(int(np.argmin(is_valid)), name, expected))
+        if self.invalid_rows is not None:
+            for index in np.flatnonzero(~is_valid).tolist():
+                if index not in self.invalid_rows:
+                    self.invalid_rows[index] = self.describe_cell(index, name, expected)
+        elif not is_valid.all():
+            count = int(np.count_nonzero(~is_valid)) - 1
+            others = f" ({count} more rows have this error)" if count else ""
+            raise InvalidInputError(self.describe_cell(int(np.argmin(is_valid)), name, expected) + others)
 
     def describe_cell(self, index: int, name: str, expected: str) -> str:
         value = self._columns[name][index].as_py() if name in self._columns else ""

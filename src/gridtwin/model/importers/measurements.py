@@ -46,6 +46,9 @@ class Model:
     """By ID, the out-of-service branches that lack a parameter, with a description. They must have no sensor."""
     switch_ids: tuple[int, ...] = ()
     """The branches that are switches, also if they have an impedance."""
+    sensor_names: TextArray | None = None
+    is_sensor_reversed: BoolArray | None = None
+    """Where the file counts a sensor's power in the other direction, so that its gateway must negate the readings."""
 
 
 @dataclass(frozen=True)

@@ -15,6 +15,7 @@ from gridtwin.model.importers.switches import (
     describe_ineffective_breakers,
     open_switches_at_their_sensors,
 )
+from gridtwin.model.redundancy import describe_missing_sensors
 from gridtwin.model.sensors import ELEMENT_TYPES, ElementType, Sensors
 from gridtwin.model.storage import load_system
 from gridtwin.model.system import System
@@ -24,8 +25,10 @@ MAX_GATEWAY_SENSOR_COUNT = 65_536
 """A batch identifies a sensor by a 16-bit index within its gateway."""
 
 
-def read_model_with_sensors(model_path: Path, sensors_path: Path | None, frequency_hz: float | None = None) -> Model:
-    """Read a model. The sensors in `sensors_path` replace its own sensors and measurements."""
+def read_model_with_sensors(
+    model_path: Path, sensors_path: Path | None, frequency_hz: float | None = None, errors: list[str] | None = None
+) -> Model:
+    """Read a model. The sensors in `sensors_path` replace its own. For `errors`, see `read_sensors`."""
     model = read_model(model_path, frequency_hz)
     if model.is_frequency_assumed:
         raise InvalidInputError(f"{model_path} states no frequency, and lines have capacitance; pass --frequency-hz")
@@ -34,7 +37,7 @@ def read_model_with_sensors(model_path: Path, sensors_path: Path | None, frequen
         from gridtwin.model.importers.telemetry_csv import read_sensors  # Imports pyarrow.
 
         notes: list[str] = []
-        sensors = read_sensors(sensors_path, model.grid, notes)
+        sensors = read_sensors(sensors_path, model.grid, notes, errors)
         model = Model(model.grid, sensors, grid_notes=model.grid_notes, notes=tuple(notes))
     if model.sensors is None:
         raise InvalidInputError(f"model={str(model_path)!r} contains no sensors; pass --sensors")
@@ -74,7 +77,7 @@ def read_cluster_model(
     model = read_model_with_sensors(model_path, sensors_path, frequency_hz)
     assert model.sensors is not None
     if notes is not None:
-        notes += model.grid_notes + model.notes
+        notes += model.grid_notes + model.notes + describe_missing_sensors(model.grid, model.sensors)
     if len(model.sensors) == 0:
         raise InvalidInputError(f"sensors={str(sensors_path)!r} has no rows; expected at least one sensor")
     count = np.bincount(model.sensors.gateway_index, minlength=len(model.sensors.gateway_id))

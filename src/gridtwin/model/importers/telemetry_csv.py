@@ -8,7 +8,7 @@ from pathlib import Path
 
 import numpy as np
 
-from gridtwin.arrays import FloatArray, IndexArray, Int64Array
+from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.files import read_file
 from gridtwin.model.grid import Grid
@@ -27,7 +27,7 @@ from gridtwin.model.sensors import (
     Side,
 )
 from gridtwin.model.tables import find_rows, select_rows
-from gridtwin.model.validation import MAX_MAGNITUDE, validate_sensors
+from gridtwin.model.validation import MAX_MAGNITUDE, InvalidRowsError, validate_sensors
 
 SENSOR_COLUMNS = ("sensor_id", "gateway_id", "kind", "element_id", "side", "sigma")
 OPTIONAL_SENSOR_COLUMNS = ("reporting", "scan_period_s", "deadband", "flush_interval_s")
@@ -43,12 +43,33 @@ _STATUSES = ("offline", "online")
 _QUALITIES = {name.lower(): int(flag) for name, flag in Quality.__members__.items()} | {"bad": int(Quality.INVALID)}
 
 
-def read_sensors(path: Path, grid: Grid, notes: list[str] | None = None) -> Sensors:
-    """Read a point list. A message for the user about skipped rows is appended to `notes`."""
+def read_sensors(path: Path, grid: Grid, notes: list[str] | None = None, errors: list[str] | None = None) -> Sensors:
+    """Read a point list. A message for the user about skipped rows is appended to `notes`.
+
+    With `errors`, each invalid row is described there and left out, instead of refusing the file.
+    """
     with _open_table(path, notes, SENSOR_COLUMNS, OPTIONAL_SENSOR_COLUMNS, {}) as (table, _):
+        invalid_rows = table.invalid_rows = None if errors is None else dict[int, str]()
         sensors = _convert_sensors(table, grid)
-        validate_sensors(grid, sensors)
-    return sensors
+        if errors is None or invalid_rows is None:
+            validate_sensors(grid, sensors)
+            return sensors
+        errors += [invalid_rows[index] for index in sorted(invalid_rows)]
+        sensors = select_rows(sensors, ~np.isin(np.arange(len(sensors)), list(invalid_rows)))
+        return _remove_invalid_sensors(grid, sensors, errors)
+
+
+def _remove_invalid_sensors(grid: Grid, sensors: Sensors, errors: list[str]) -> Sensors:
+    while True:
+        try:
+            validate_sensors(grid, sensors)
+            return sensors
+        except InvalidRowsError as error:
+            errors += map(error.describe_row, range(len(error.ids)))
+            if str(error).startswith("gateway"):
+                sensors.gateway_flush_interval_s[np.isin(sensors.gateway_id, error.ids)] = np.nan
+            else:
+                sensors = select_rows(sensors, ~np.isin(sensors.id, error.ids))
 
 
 def read_readings(path: Path, sensors: Sensors, notes: list[str] | None = None) -> Readings:
@@ -78,20 +99,45 @@ def _get_members(table: CsvTable, name: str, enumeration: type[IntEnum]) -> Int6
     return table.get_choices(name, {member.name.lower(): int(member) for member in enumeration}.get)
 
 
+def _find_elements(table: CsvTable, grid: Grid, element_types: ByteArray) -> tuple[IndexArray, BoolArray]:
+    """Return each row's element, and whether it exists. An ID prevails over a source ID, and that over a name."""
+    element_id = table.get_numbers("element_id", is_integer=True)
+    element_index, is_found = np.zeros(len(table), np.int32), np.zeros(len(table), np.bool_)
+    buses, branches, generators = grid.buses, grid.branches, grid.generators
+    for element_type, ids, texts in (
+        (ElementType.BUS, buses.id, (buses.source_id, buses.name)),
+        (ElementType.BRANCH, branches.id, (branches.source_id, branches.name)),
+        (ElementType.SHUNT, grid.shunt_steps.shunt_id, ()),
+        (ElementType.GENERATOR, generators.id, (generators.source_id,)),
+    ):
+        is_selected = element_types == element_type
+        element_index[is_selected], is_found[is_selected] = find_rows(ids.astype(np.float64), element_id[is_selected])
+        for index, column in enumerate(texts):
+            # A number that is no ID may be a row number of another model, so it is never taken for a name.
+            if (is_open := is_selected & ~is_found & (np.isnan(element_id) | (index == 0))).any():
+                keys, first, counts = np.unique(column, return_index=True, return_counts=True)
+                is_unique = (counts == 1) & (keys != b"")
+                rows = np.append(first[is_unique], -1)[table.find_rows("element_id", keys[is_unique])]
+                element_index[is_open], is_found[is_open] = np.maximum(rows[is_open], 0), rows[is_open] >= 0
+    return element_index, is_found
+
+
 def _convert_sensors(table: CsvTable, grid: Grid) -> Sensors:
     kind, side = _get_members(table, "kind", SensorKind), _get_members(table, "side", Side)
     table.require(kind >= 0, "kind", f"one of {', '.join(member.name.lower() for member in SensorKind)}")
     has_side, is_breaker = HAS_SIDE[kind], kind == SensorKind.BREAKER
-    table.require(~has_side | (side >= 0), "side", "from or to for a sensor at a branch end")
-    table.require(has_side | (table.get_words("side", [""]) == 0), "side", "no value for a sensor of this kind")
-    element_id = table.get_numbers("element_id", is_integer=True)
-    element_index = np.zeros(len(table), np.int32)
-    tables = (grid.buses.id, grid.branches.id, grid.shunt_steps.shunt_id, grid.generators.id)
-    for element_type, ids in zip(ElementType, tables, strict=True):
-        is_selected = ELEMENT_TYPES[kind] == element_type
-        is_found = ~is_selected
-        element_index[is_selected], is_found[is_selected] = find_rows(ids.astype(np.float64), element_id[is_selected])
-        table.require(is_found, "element_id", f"the ID of a {element_type.name.lower()} in the model")
+    element_index, is_found = _find_elements(table, grid, ELEMENT_TYPES[kind])
+    has_no_side = table.get_words("side", [""]) == 0
+    is_switch = is_breaker & is_found
+    is_switch[is_switch] = grid.branches.switch_kind[element_index[is_switch]] > 0
+    table.require(
+        ~has_side | (side >= 0) | (is_switch & has_no_side), "side", "from or to for a sensor at a branch end"
+    )
+    table.require(has_side | has_no_side, "side", "no value for a sensor of this kind")
+    for element_type in ElementType:
+        expected = f"the ID of a {element_type.name.lower()} in the model"
+        expected += "" if element_type == ElementType.SHUNT else ", or its source ID or unique name"
+        table.require(is_found | (ELEMENT_TYPES[kind] != element_type), "element_id", expected)
     sigma = np.select([is_breaker, IS_DISCRETE[kind]], [np.nan, SETTING_SIGMA], table.get_numbers("sigma"))
     table.require(is_breaker | (sigma > 0), "sigma", "a positive number")
     reporting = table.get_choices("reporting", {"": 0, "periodic": 0, "on_change": 1, "manual": 2}.get)

@@ -1,0 +1,121 @@
+"""The child process: `python -m gridtwin.model.importers.powsybl.extraction MODEL TABLES.npz`."""
+
+import sys
+import zipfile
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from gridtwin.errors import InvalidInputError
+from gridtwin.model.files import decode_text, read_file
+from gridtwin.model.importers.powsybl import xml_content
+from gridtwin.model.importers.powsybl.process import REFUSAL_STATUS, Table, Tables, save_tables
+from gridtwin.model.tables import encode_text
+
+_TERMINAL = "voltage_level{0}_id node{0} bus_breaker_bus{0}_id connected{0}"
+_WINDING = "rho{0} alpha{0} r{0}_at_current_tap x{0}_at_current_tap g{0}_at_current_tap b{0}_at_current_tap"
+_INJECTION = f"name {_TERMINAL.format('')}"
+_BRANCH = f"name {_TERMINAL.format(1)} {_TERMINAL.format(2)}"
+_COLUMNS = {
+    "substations": "name",
+    "voltage_levels": "name substation_id nominal_v low_voltage_limit high_voltage_limit topology_kind",
+    "busbar_sections": "name voltage_level_id node",
+    "switches": "name kind open voltage_level_id node1 node2 bus_breaker_bus1_id bus_breaker_bus2_id",
+    "lines": f"{_BRANCH} r x g1 b1 g2 b2",
+    "2_windings_transformers": f"{_BRANCH} {_WINDING.format('')}",
+    "3_windings_transformers": " ".join(["name rated_u0", *(f"{_TERMINAL} {_WINDING}".format(n) for n in "123")]),
+    "boundary_lines": f"{_INJECTION} r x g b p0 q0 tie_line_id",
+    "boundary_lines_generation": "min_p max_p target_p target_q target_v voltage_regulator_on",
+    "loads": f"{_INJECTION} p0 q0",
+    "generators": f"{_INJECTION} bus_id target_p target_q min_p max_p min_q_at_target_p max_q_at_target_p "
+    "target_v voltage_regulator_on regulated_element_id",
+    "batteries": f"{_INJECTION} target_p target_q min_p max_p",
+    "static_var_compensators": f"{_INJECTION} b_min b_max target_v target_q regulating regulation_mode",
+    "lcc_converter_stations": f"{_INJECTION} power_factor loss_factor",
+    "vsc_converter_stations": f"{_INJECTION} loss_factor target_v target_q voltage_regulator_on "
+    "min_q_at_target_p max_q_at_target_p",
+    "hvdc_lines": "converters_mode target_p converter_station1_id converter_station2_id",
+    "shunt_compensators": f"{_INJECTION} g b section_count",
+    "linear_shunt_compensator_sections": "g_per_section b_per_section max_section_count",
+    "non_linear_shunt_compensator_sections": "g b",
+    "ratio_tap_changers": "side tap",
+    "ratio_tap_changer_steps": "side rho r x g b",
+    "phase_tap_changers": "side tap",
+    "phase_tap_changer_steps": "side rho alpha r x g b",
+    "reactive_capability_curve_points": "p min_q max_q",
+    "operational_limits": "value",
+    "buses": "v_mag v_angle",
+}
+_UNSUPPORTED_TABLES = ("dc_nodes",)
+
+
+def _convert_frame(frame: Any) -> Table:
+    columns = {str(name): column.to_numpy() for name, column in frame.reset_index().items()}
+    return {name: encode_text(item.tolist()) if item.dtype.kind == "O" else item for name, item in columns.items()}
+
+
+def _copy_input(path: Path, directory: Path, measurements: xml_content.MeasurementReader) -> tuple[Path, bytes | None]:
+    """Return a copy of `path` in the form that pypowsybl expects, and its content if that is XIIDM."""
+    suffix = path.suffix.lower()
+    if suffix == ".zip":
+        with zipfile.ZipFile(copy := directory / "model.zip", "w") as archive:
+            for index, (name, content) in enumerate(xml_content.read_archive(path)):
+                xml_content.refuse_external_entities(content)
+                measurements.add_file(content)
+                archive.writestr(f"model{index}_{name[:-4]}.xml", content)
+            if not archive.namelist():
+                raise InvalidInputError("the ZIP archive has no XML file; expected the files of a CGMES model")
+        return copy, None
+    content = read_file(path)
+    if suffix in (".raw", ".rawx"):
+        (copy := directory / f"model{suffix}").write_text(decode_text(content), "utf-8")
+        return copy, None
+    xml_content.refuse_external_entities(content)
+    if b"rdf-syntax-ns" in content[:4096]:
+        raise InvalidInputError("this is one CGMES file; expected a ZIP archive with all of the model's files")
+    (copy := directory / "model.xiidm").write_bytes(content)
+    return copy, content
+
+
+def extract_tables(path: Path, directory: Path) -> Tables:
+    import pypowsybl
+
+    measurements = xml_content.MeasurementReader()
+    copy, xiidm = _copy_input(path, directory, measurements)
+    try:
+        network = pypowsybl.network.load(copy)
+    except pypowsybl.PyPowsyblError as error:
+        message = " ".join(str(error).replace(str(copy), path.name).split())
+        raise InvalidInputError(f"pypowsybl cannot read it: {message}") from error
+    for name in _UNSUPPORTED_TABLES:
+        if len(frame := getattr(network, f"get_{name}")()):
+            raise InvalidInputError(f"DC node {frame.index[0]!r} is part of a detailed DC model, which is unsupported")
+    kinds = set(network.get_voltage_levels(attributes=["topology_kind"])["topology_kind"])
+    # These columns make pypowsybl compute its own views of the topology.
+    omitted = () if "BUS_BREAKER" in kinds else ("bus_breaker", "connected")
+    tables = {}
+    for name, columns in _COLUMNS.items():
+        attributes = [column for column in columns.split() if not column.startswith(omitted)]
+        tables[name] = _convert_frame(getattr(network, f"get_{name}")(attributes=attributes))
+    if "BUS_BREAKER" in kinds:
+        attributes = ["name", "voltage_level_id", "v_mag", "v_angle", "fictitious_p0", "fictitious_q0"]
+        tables["configured_buses"] = _convert_frame(network.get_bus_breaker_view_buses(attributes=attributes))
+    if xiidm is None:
+        xiidm = network.save_to_string("XIIDM").encode() if "NODE_BREAKER" in kinds else b""
+    tables["internal_connections"], tables["node_injections"] = xml_content.read_node_details(xiidm)
+    tables["slacks"] = _convert_frame(network.get_extensions("slackTerminal"))
+    tables["positions"] = _convert_frame(network.get_extensions("substationPosition"))
+    tables["measurements"] = measurements.create_table()
+    if len(tables["measurements"]["id"]):
+        aliases = network.get_aliases()
+        tables["terminals"] = _convert_frame(aliases[aliases["alias_type"].str.fullmatch(r"CGMES\.Terminal\d?")])
+    return {name: table | {"row": np.arange(len(next(iter(table.values()))))} for name, table in tables.items()}
+
+
+if __name__ == "__main__":
+    try:
+        save_tables(Path(sys.argv[2]), extract_tables(Path(sys.argv[1]), Path(sys.argv[2]).parent))
+    except InvalidInputError as refusal:
+        print(refusal, file=sys.stderr)
+        sys.exit(REFUSAL_STATUS)

@@ -1,0 +1,234 @@
+"""RAW, CGMES and XIIDM files give the values of pypowsybl's own power flow."""
+
+import csv
+import io
+import json
+import re
+import zipfile
+
+import numpy as np
+import pandas as pd
+import pypowsybl
+import pytest
+
+from gridtwin.errors import InvalidInputError
+from gridtwin.model.export import export_state
+from gridtwin.model.export.point_list import encode_point_list
+from gridtwin.model.grid import SwitchKind
+from gridtwin.model.importers import read_model
+from gridtwin.model.importers.powsybl.identifiers import derive_ids
+from gridtwin.model.importers.telemetry_csv import read_sensors
+from gridtwin.model.power_flow import solve_power_flow
+from gridtwin.model.sensors import SensorKind
+from gridtwin.model.settings import TAP_PARAMETERS
+from gridtwin.offline import estimate_files
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+PARAMETERS = pypowsybl.loadflow.Parameters(
+    use_reactive_limits=False,
+    component_mode=pypowsybl.loadflow.ComponentMode.ALL_CONNECTED,
+    provider_parameters={"newtonRaphsonConvEpsPerEq": "1e-9", "slackBusPMaxMismatch": "1e-4"},
+)
+POWER_SIGMA_MW, VOLTAGE_SIGMA_PU = 0.5, 0.002
+
+
+def create_double_busbar_ring(count):
+    """Each substation has two lines and a load, or else a generator, whose node an internal connection joins."""
+    network, levels = pypowsybl.network.create_empty(), [f"V{index}" for index in range(count)]
+    network.create_substations(pd.DataFrame(index=[f"S{level}" for level in levels]))
+    columns = {"substation_id": [f"S{level}" for level in levels], "topology_kind": "NODE_BREAKER", "nominal_v": 110.0}
+    network.create_voltage_levels(pd.DataFrame(columns, levels))
+
+    def create_table(suffix, rows=slice(None), **columns):
+        return pd.DataFrame({"voltage_level_id": levels} | columns, [f"{level}-{suffix}" for level in levels])[rows]
+
+    switches = [("BREAKER", 0, 1, False)]
+    for node in (2, 4, 6):
+        switches += [("DISCONNECTOR", busbar, node, busbar == (node == 4)) for busbar in (0, 1)]
+        switches += [("BREAKER", node, node + 1, False)]
+    for node in (0, 1):
+        network.create_busbar_sections(create_table(f"B{node}", node=node))
+    for index, (kind, first, second, is_open) in enumerate(switches):
+        network.create_switches(create_table(f"Q{index}", kind=kind, node1=first, node2=second, open=is_open))
+    network.create_internal_connections(voltage_level_id=levels, node1=[7] * count, node2=[8] * count)
+    is_source = np.arange(count) % 5 == 0
+    network.create_loads(create_table("D", ~is_source, node=8, p0=10.0 + np.arange(count) % 7, q0=3.0))
+    limits = {"min_p": 0.0, "max_p": 200.0, "target_p": 52.0, "target_v": 112.0, "voltage_regulator_on": True}
+    network.create_generators(create_table("G", is_source, node=8, **limits))
+    ends = {"voltage_level1_id": levels, "node1": 3, "voltage_level2_id": levels[1:] + levels[:1], "node2": 5}
+    impedance = {"r": 0.5, "x": 4.0, "g1": 0.0, "b1": 1e-5, "g2": 0.0, "b2": 1e-5}
+    network.create_lines(pd.DataFrame(ends | impedance, [f"L{index}" for index in range(count)]))
+    return network
+
+
+def save_network(network, directory, suffix):
+    path = directory / f"grid{suffix}"
+    if suffix == ".zip":
+        path.write_bytes(network.save_to_binary_buffer("CGMES").getvalue())
+    else:
+        network.save(path, *(("PSS/E", {"psse.export.update": "false"}) if suffix == ".raw" else ("XIIDM",)))
+    return path
+
+
+def list_true_flows(network):
+    """Return the source ID, side, P and Q of each branch end."""
+    flows = []
+    for table in (network.get_lines(), network.get_2_windings_transformers()):
+        flows += [(row.Index, "from", row.p1, row.q1) for row in table.itertuples()]
+        flows += [(row.Index, "to", row.p2, row.q2) for row in table.itertuples()]
+    for key, row in network.get_3_windings_transformers().iterrows():
+        flows += [(f"{key}/{number}", "from", row[f"p{number}"], row[f"q{number}"]) for number in "123"]
+    flows += [(row.Index, "from", row.p, row.q) for row in network.get_boundary_lines().itertuples()]
+    return [flow for flow in flows if not np.isnan(flow[2])]
+
+
+def list_true_voltages(network):
+    base_kv, levels = network.get_voltage_levels()["nominal_v"], network.get_voltage_levels(all_attributes=True)
+    busbars, buses = network.get_busbar_sections(), network.get_bus_breaker_view_buses()
+    buses = buses[(levels["topology_kind"][buses["voltage_level_id"]] == "BUS_BREAKER").to_numpy()]
+    rows = [*zip(busbars.index, busbars["v"], busbars["voltage_level_id"], strict=True)]
+    rows += zip(buses.index, buses["v_mag"], buses["voltage_level_id"], strict=True)
+    return [(key, value / base_kv[level]) for key, value, level in rows if value > 0]
+
+
+@pytest.mark.parametrize(
+    ("create_network", "suffix"),
+    [
+        *((lambda: create_double_busbar_ring(130), suffix) for suffix in (".xiidm", ".zip", ".raw")),
+        *((pypowsybl.network.create_ieee118, suffix) for suffix in (".xiidm", ".raw")),
+        (pypowsybl.network.create_four_substations_node_breaker_network, ".xiidm"),
+        (pypowsybl.network.create_micro_grid_be_network, ".xiidm"),
+        (pypowsybl.network.create_eurostag_tutorial_example1_with_power_limits_network, ".xiidm"),
+        (pypowsybl.network.create_eurostag_tutorial_example1_with_tie_lines_and_areas, ".xiidm"),
+    ],
+)
+def test_exact_readings_give_the_power_flow(tmp_path, create_network, suffix):
+    truth = pypowsybl.network.load(path := save_network(create_network(), tmp_path, suffix))
+    pypowsybl.loadflow.run_ac(truth, PARAMETERS)
+    flows, voltages = list_true_flows(truth), list_true_voltages(truth)
+    points = [("voltage_pu", key, "", VOLTAGE_SIGMA_PU, value) for key, value in voltages]
+    points += [("p_flow_mw", key, side, POWER_SIGMA_MW, p_mw + 1e-9) for key, side, p_mw, _ in flows]
+    points += [("q_flow_mvar", key, side, POWER_SIGMA_MW, q_mvar + 1e-9) for key, side, _, q_mvar in flows]
+    points += [
+        ("breaker", key, "", "", "open" if is_open else "closed")
+        for key, is_open in truth.get_switches()["open"].items()
+    ]
+    with (tmp_path / "sensors.csv").open("w") as sensors, (tmp_path / "readings.csv").open("w") as readings:
+        sensors.write("sensor_id,gateway_id,kind,element_id,side,sigma\n")
+        csv.writer(sensors).writerows((f"s{index}", "gw", *point[:4]) for index, point in enumerate(points))
+        readings.write("sensor_id,event_time,value\n")
+        csv.writer(readings).writerows(
+            (f"s{index}", "2027-01-08T12:00:00Z", point[4]) for index, point in enumerate(points)
+        )
+    estimate = estimate_files(path, tmp_path / "sensors.csv", tmp_path / "readings.csv")
+    state = json.loads(export_state(estimate.system, estimate.state, None, 1, estimate.as_of_us, "json"))
+    buses, branches = ({item["source_id"]: item for item in state[name]} for name in ("buses", "branches"))
+    assert not state["rejected_sensors"]
+    assert "settings" not in state
+    cells = [(buses[key]["voltage_pu"], value) for key, value in voltages]
+    cells += [(branches[key][f"p_{side}_mw"], p_mw) for key, side, p_mw, _ in flows]
+    cells += [(branches[key][f"q_{side}_mvar"], q_mvar) for key, side, _, q_mvar in flows]
+    assert max(abs(cell["value"] - value) / max(cell["sigma"], 1e-4) for cell, value in cells) < 0.1
+
+
+def test_imported_schedules_give_the_same_power_flow(tmp_path):
+    network = pypowsybl.network.create_ieee118()
+    grid = read_model(save_network(network, tmp_path, ".xiidm")).grid
+    pypowsybl.loadflow.run_ac(network, PARAMETERS)
+    voltages = dict(zip(grid.buses.source_id.astype(str), np.abs(solve_power_flow(grid).voltage_pu), strict=True))
+    assert voltages == pytest.approx(dict(list_true_voltages(network)), abs=1e-3)
+    assert sorted(grid.buses.id) == list(range(1, 119))
+
+
+def test_tap_table_has_the_parameters_of_each_position(tmp_path):
+    network = pypowsybl.network.create_micro_grid_be_network()
+    grid = read_model(save_network(network, tmp_path, ".xiidm")).grid
+    for kind in ("ratio", "phase"):
+        changers = getattr(network, f"get_{kind}_tap_changers")()
+        for key, side in changers["side"].items():
+            getattr(network, f"update_{kind}_tap_changers")(id=key, tap=3, **({"side": side} if side else {}))
+    moved = read_model(save_network(network, tmp_path, ".xiidm")).grid
+    rows = np.flatnonzero(grid.taps.position == 3)
+    assert len(rows) == 4
+    for name in TAP_PARAMETERS:
+        assert getattr(grid.taps, name)[rows] == pytest.approx(
+            getattr(moved.branches, name)[grid.taps.branch_index[rows]]
+        )
+
+
+def test_switches_and_ratings_keep_their_source(tmp_path):
+    grid = read_model(
+        save_network(pypowsybl.network.create_four_substations_node_breaker_network(), tmp_path, ".zip")
+    ).grid
+    kinds = grid.branches.switch_kind
+    assert [(kinds == kind).sum() for kind in (SwitchKind.BREAKER, SwitchKind.DISCONNECTOR)] == [24, 35]
+    assert grid.branches.rating_mva[grid.branches.source_id == b"LINE_S3S4"] == pytest.approx(3**0.5 * 400 * 0.931)
+    assert b"S1VL2_BBS2" in grid.buses.source_id.tolist()
+    assert sorted(grid.substations.name.tolist()) == [b"S1", b"S2", b"S3", b"S4"]
+
+
+def test_ids_do_not_depend_on_other_elements():
+    assert derive_ids(np.array([b"x", b"B12", b"y"])).tolist()[1:] == [12, *derive_ids(np.array([b"y"]))]
+
+
+def add_measurements(archive_bytes, measurements):
+    """The result has its files in a directory, as an archive of a folder does."""
+    output = io.BytesIO()
+    with zipfile.ZipFile(io.BytesIO(archive_bytes)) as source, zipfile.ZipFile(output, "w") as target:
+        for name in source.namelist():
+            text = source.read(name).decode()
+            terminals = re.findall(r'<cim:Terminal rdf:ID="([^"]+)"(.*?)</cim:Terminal>', text, re.S)
+            for index, (equipment, number, quantity) in enumerate(measurements if "_EQ" in name else ()):
+                terminal = [key for key, body in terminals if f'"#_{equipment}"' in body][number]
+                kind = "Discrete" if quantity.endswith("Position") else "Analog"
+                element = f"""<cim:{kind} rdf:ID="_m{index}">
+                    <cim:IdentifiedObject.name>={quantity}</cim:IdentifiedObject.name>
+                    <cim:Measurement.measurementType>{quantity}</cim:Measurement.measurementType>
+                    <cim:Measurement.Terminal rdf:resource="#{terminal}"/></cim:{kind}>"""
+                text = text.replace("</rdf:RDF>", f"{element}</rdf:RDF>")
+            target.writestr(f"my grid/{name}", text)
+    return output.getvalue()
+
+
+def test_cgmes_measurements_become_the_point_list(tmp_path):
+    archive = pypowsybl.network.create_four_substations_node_breaker_network().save_to_binary_buffer("CGMES").getvalue()
+    measurements = [
+        ("LINE_S3S4", 1, "ThreePhaseActivePower"),
+        ("S1VL1_LD1_BREAKER", 0, "SwitchPosition"),
+        ("LD1", 0, "ThreePhaseReactivePower"),
+        ("S1VL2_BBS2", 0, "LineToLineVoltage"),
+        ("TWT", 0, "TapPosition"),
+        ("LD1", 0, "Temperature"),
+    ]
+    (tmp_path / "GRID.ZIP").write_bytes(add_measurements(archive, measurements))
+    model = read_model(tmp_path / "GRID.ZIP")
+    (tmp_path / "sensors.csv").write_bytes(content := encode_point_list(model))
+    rows = list(csv.DictReader(io.StringIO(content.decode())))
+    assert [(row["kind"], row["element_id"], row["side"], row["scale"]) for row in rows] == [
+        ("p_flow_mw", "LINE_S3S4", "to", "1"),
+        ("breaker", "S1VL1_LD1_BREAKER", "from", "1"),
+        ("q_injection_mvar", "LD1", "", "-1"),
+        ("voltage_kv", "S1VL2_BBS2", "", "1"),
+        ("tap_position", "TWT", "", "1"),
+    ]
+    assert rows[0]["name"] == "'=ThreePhaseActivePower"
+    assert "m5" in model.notes[1]
+    sensors = read_sensors(tmp_path / "sensors.csv", model.grid)
+    assert sensors.element_index.tolist() == model.sensors.element_index.tolist()
+    assert sensors.kind[3] == SensorKind.VOLTAGE_KV
+
+
+@pytest.mark.parametrize(
+    ("name", "content", "message"),
+    [
+        ("grid.dat", "0, 100.0, 33\nJan 2027\n", r"format is unknown; expected a MATPOWER case .* CGMES \(\.zip\)"),
+        ("grid.raw", "no model", "pypowsybl cannot read it"),
+        ("grid.zip", "no archive", "invalid ZIP archive"),
+        ("grid.xml", '<rdf:RDF xmlns:rdf="http://www.w3.org/1999/02/22-rdf-syntax-ns#"/>', "expected a ZIP archive"),
+        ("grid.xiidm", '<!DOCTYPE a [<!ENTITY b SYSTEM "missing.txt">]><a>&b;</a>', "external document type or entity"),
+    ],
+)
+def test_unreadable_file_gets_its_cause(tmp_path, name, content, message):
+    (tmp_path / name).write_text(content)
+    with pytest.raises(InvalidInputError, match=message):
+        read_model(tmp_path / name)
