@@ -76,7 +76,9 @@ def test_check_agrees_with_the_dense_jacobian(name, seed):
     # Losses give the Jacobian a rank that no error of a sensor could reveal.
     assert critical_ids <= set(check.critical_sensor_ids)
     assert set(system.sensors.id[redundancy < 1e-5].astype(str)) <= set(check.critical_sensor_ids)
-    assert not set(system.sensors.id[redundancy > 1e-3].astype(str)) & set(check.critical_sensor_ids)
+    # In an unobservable part, a flow that follows only from losses checks nothing.
+    is_checked = (redundancy > 1e-3) & ~np.isin(system.grid.buses.id[case.home_bus], check.unobservable_bus_ids)
+    assert not set(system.sensors.id[is_checked].astype(str)) & set(check.critical_sensor_ids)
 
 
 def test_node_breaker_grid_with_all_sensors_is_observable():

@@ -143,11 +143,9 @@ def test_imported_schedules_give_the_same_power_flow(tmp_path):
 def test_tap_table_has_the_parameters_of_each_position(tmp_path):
     network = pypowsybl.network.create_micro_grid_be_network()
     grid = read_model(save_network(network, tmp_path, ".xiidm")).grid
-    for kind in ("ratio", "phase"):
-        changers = getattr(network, f"get_{kind}_tap_changers")()
-        for key, side in changers["side"].items():
-            getattr(network, f"update_{kind}_tap_changers")(id=key, tap=3, **({"side": side} if side else {}))
-    moved = read_model(save_network(network, tmp_path, ".xiidm")).grid
+    path = tmp_path / "grid.xiidm"
+    path.write_text(re.sub(r'tapPosition="\d+"', 'tapPosition="3"', path.read_text()))
+    moved = read_model(path).grid
     rows = np.flatnonzero(grid.taps.position == 3)
     assert len(rows) == 4
     for name in TAP_PARAMETERS:
