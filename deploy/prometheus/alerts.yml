@@ -49,6 +49,22 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has fewer than two storing peers; one more failure stops its shard."
 
+      - alert: GridtwinNoSpare
+        expr: >-
+          gridtwin_member_has_spare == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "No running spare could replace {{ $labels.instance }}; start the stopped hosts, or add one."
+
+      - alert: GridtwinMembersShareDomain
+        expr: >-
+          gridtwin_member_shares_domain == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} shares its failure domain with another member; that domain's loss can lose data."
+
       - alert: GridtwinShardCannotAcknowledge
         expr: >-
           gridtwin_log_storing_peers{shard!=""} == 0

@@ -8,6 +8,7 @@ from gridtwin.cluster.placement import place_nodes, read_hosts_file
 from gridtwin.errors import InvalidInputError
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.runtime.config_file import validate_config
+from gridtwin.runtime.spares import rank_replacements
 
 
 @pytest.mark.parametrize(("host_count", "domain_count"), [(3, 3), (8, 8), (12, 3), (31, 4), (100, 100), (1000, 10)])
@@ -17,11 +18,31 @@ def test_redundant_nodes_share_no_failure_domain(host_count, domain_count):
     validate_config(ClusterConfig(1, nodes))
     groups = defaultdict(list)
     for node in nodes:
-        if node.shard is not None or node.role in ("etcd", "api", "sequencer"):
+        if node.shard is not None or (node.role in ("etcd", "api", "sequencer") and not node.is_spare):
             groups[node.role, node.shard].append(node.domain)
     assert all(len(set(domains)) == len(domains) > 1 for domains in groups.values())
     if host_count >= 100:
-        assert max(Counter(node.host for node in nodes).values()) == 1
+        assert max(Counter(node.host for node in nodes if "spare" not in node.name).values()) == 1
+
+
+@pytest.mark.parametrize(("host_count", "domain_count"), [(4, 4), (6, 3), (9, 9), (9, 3), (12, 4), (40, 3)])
+def test_each_group_has_a_spare_of_its_own_for_any_lost_host_or_domain(host_count, domain_count):
+    hosts = [f"host{index}@site{index % domain_count}" for index in range(host_count)]
+    nodes = place_nodes(choose_multi_host_layout(38_000, host_count), hosts)
+    groups = defaultdict(lambda: ([], []))
+    for node in (node for node in nodes if node.role in ("log", "etcd")):
+        is_spare = node.is_spare or node.spare_for is not None
+        groups[node.spare_for if is_spare else node.shard][is_spare].append(node)
+    for members, spares in groups.values():
+        for lost in members:
+            after_host = rank_replacements([node for node in spares if node.host != lost.host], members, lost.name)
+            assert after_host[0].domain not in {node.domain for node in members if node != lost}
+            assert rank_replacements([node for node in spares if node.domain != lost.domain], members, lost.name)
+
+
+@pytest.mark.parametrize("hosts", [[], ["a"], ["a", "b", "c"]])
+def test_there_is_no_spare_where_none_could_help(hosts):
+    assert not [node for node in place_nodes(Layout(metadata="etcd"), hosts) if "spare" in node.name]
 
 
 def test_concurrent_local_clusters_get_disjoint_ports():

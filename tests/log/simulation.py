@@ -290,7 +290,7 @@ class Simulation:
             for record in rank_spares(self.records.values(), core.membership, removable_name)
             if self.nodes[record.node.name].process is not None
         ]
-        core.is_draining = bool(spares) and should_drain(core, self.records[name], self.now_s)
+        core.is_draining = bool(spares) and should_drain(core, self.records[name].is_drain_requested, self.now_s)
         if spares and removable_name is not None:
             self.schedule(self.random.random(), self._store_membership, core.membership.remove_member(removable_name))
         elif spares and can_add_member(core, self.now_s):

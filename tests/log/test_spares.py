@@ -4,6 +4,8 @@ from gridtwin.cluster.placement import parse_host
 from gridtwin.log.membership import Membership, NodeRecord
 from gridtwin.log.reconfiguration import rank_spares
 from gridtwin.runtime.config import NodeConfig
+from tests.log.harness import LogCluster, wait_until
+from tests.log.test_recovery import append_until, has_members
 
 
 def create_node(name, host_text):
@@ -15,13 +17,15 @@ def create_node(name, host_text):
     ("member_hosts", "spare_hosts", "expected_hosts"),
     [
         ("a b c", "a b c d", "c d"),
-        ("a@r1 b@r2 c@r3", "a d@r1 e@r3 f@r4", "e@r3 f@r4"),
+        ("a@r1 b@r2 c@r3", "a d@r1 e@r3 f@r4", "e@r3 f@r4 d@r1"),
         ("a a a", "a b", "b a"),
-        ("a@r1 a@r2 a@r3", "a@r1 a@r3", "a@r3"),
+        ("a@r1 a@r2 a@r3", "a@r1 a@r3", "a@r3 a@r1"),
         ("a@r1 b@r1 c@r1", "a@r1 d@r1", "d@r1"),
     ],
 )
-def test_spare_shares_no_machine_or_domain_with_a_survivor(member_hosts, spare_hosts, expected_hosts):
+def test_spare_shares_no_machine_with_a_survivor_and_a_domain_only_as_the_last_resort(
+    member_hosts, spare_hosts, expected_hosts
+):
     members = tuple(create_node(f"log-{index}", host) for index, host in enumerate(member_hosts.split()))
     records = [NodeRecord(create_node(host, host), 0, None) for host in spare_hosts.split()]
     membership = Membership(0, 0, members)
@@ -30,3 +34,22 @@ def test_spare_shares_no_machine_or_domain_with_a_survivor(member_hosts, spare_h
         rank_spares(records, membership.remove_member("log-2"), None),
     ):
         assert [record.node.name for record in ranked] == expected_hosts.split()
+    planned = rank_spares(records, membership, "log-2", is_planned=True)
+    domains = [{node.domain for node in (*members[:2], record.node)} for record in planned]
+    assert planned
+    assert min(map(len, domains)) >= len({node.domain for node in members})
+
+
+async def test_a_lost_site_is_replaced_within_the_others_and_gets_its_replica_back(tmp_path):
+    cluster = LogCluster(tmp_path, spare_count=1, replace_after_s=3.0)
+    cluster.failure_domains = {"a0": "a", "b0": "b", "c0": "c", "s0": "b"}
+    async with cluster:
+        await cluster.stop("a0")
+        payloads = await append_until(cluster, "b0", lambda: has_members(cluster, "s0", {"b0", "c0", "s0"}))
+        await cluster.wait_until_replicated("b0", "c0", "s0")
+        await cluster.start("a0")
+        await append_until(cluster, "b0", lambda: cluster.services["s0"].get_status().state == "spare")
+        await wait_until(lambda: has_members(cluster, "b0", {"a0", "b0", "c0"}))
+        await cluster.wait_until_replicated("a0", "b0", "c0")
+        await cluster.stop("b0", "s0")
+        assert payloads <= set(await cluster.read_payloads("a0"))

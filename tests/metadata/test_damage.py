@@ -14,6 +14,7 @@ import pytest
 from gridtwin.errors import InvalidInputError
 from gridtwin.metadata.database import Database
 from gridtwin.metadata.etcd import EtcdStore
+from gridtwin.metadata.etcd_joining import Start
 from gridtwin.metadata.etcd_maintenance import MemberMaintenance
 from gridtwin.metadata.etcd_member import create_arguments
 from gridtwin.metadata.limits import MAX_VALUE_BYTES
@@ -83,7 +84,7 @@ async def test_damage_to_one_member_is_never_returned_and_is_healed(etcd, target
     assert "both other members answer" not in etcd.get_log_path("etcd-0").read_text()
     async with connect(etcd) as store:
         for index in range(3):
-            maintenance = MemberMaintenance(store.store, index, 3)
+            maintenance = MemberMaintenance(store.store, etcd.config.get_nodes("etcd")[index], lambda: etcd.config)
             peer_revision = await retry_while_unavailable(maintenance.fetch_peer_revision)
             assert not await retry_while_unavailable(maintenance.is_outvoted, peer_revision)
     await asyncio.to_thread(etcd.stop_node, "etcd-1")
@@ -138,7 +139,7 @@ async def test_arguments_suit_the_release_of_etcd(etcd, version, prefix):
     context = SimpleNamespace(
         config=etcd.config, node=etcd.config.get_node("etcd-0"), security=etcd.security, data_directory=Path()
     )
-    arguments = await create_arguments(context, "new", version)
+    arguments = await create_arguments(context, Start("new", "token", {}), version)
     assert [item for item in arguments if "-san-" in item] == [f"--{prefix}peer-skip-client-san-verification=true"]
 
 

@@ -25,15 +25,16 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     api_count: int = 2
     history_count: int = 2
     whatif_count: int = 2
-    spare_count: int = 0
-    """Log nodes without a shard, which replace a failed replica."""
+    spare_count: int | None = None
+    """Log nodes without a shard, which replace a failed replica. None stands for as many as the repair of any one
+    host or failure domain needs, which is none on up to three hosts. Unless it is 0, etcd gets such spares too."""
     metadata: Literal["embedded", "etcd"] = "embedded"
 
     def __post_init__(self) -> None:
         minimums = dict.fromkeys(("shard", "worker", "sequencer", "api"), 1)
         minimums |= dict.fromkeys(("result_shard", "history", "whatif", "spare"), 0)
         for name, minimum in minimums.items():
-            if not minimum <= (count := getattr(self, f"{name}_count")) <= MAX_NODE_COUNT:
+            if (count := getattr(self, f"{name}_count")) is not None and not minimum <= count <= MAX_NODE_COUNT:
                 raise InvalidInputError(f"{name}_count={count}; expected {minimum} to {MAX_NODE_COUNT}")
         if self.metadata not in ("embedded", "etcd"):
             raise InvalidInputError(f"metadata={self.metadata!r}; expected 'embedded' or 'etcd'")
@@ -63,14 +64,13 @@ def choose_layout(bus_count: int, core_count: int) -> Layout:
 
 
 def choose_multi_host_layout(bus_count: int, host_count: int) -> Layout:
-    """Give every role a standby, and turn the hosts that the other roles leave over into shards and spares."""
+    """Give every role a standby, and turn the hosts that the other roles leave over into shards."""
     scaled = choose_layout(bus_count, FULL_SIZE_CORE_COUNT)
     layout = Layout(result_shard_count=scaled.result_shard_count, worker_count=scaled.worker_count, metadata="etcd")
     other_count = layout.sequencer_count + layout.api_count + layout.history_count + layout.whatif_count
     free_host_count = max(0, host_count - layout.worker_count - other_count - ETCD_MEMBER_COUNT)
-    spare_count = free_host_count // 10
     min_shard_count = max(
         scaled.shard_count, min(int(MULTI_HOST_SHARD_FACTOR * scaled.shard_count), 2 * host_count // REPLICA_COUNT)
     )
-    shard_count = max(min_shard_count, (free_host_count - spare_count) // REPLICA_COUNT - layout.result_shard_count)
-    return msgspec.structs.replace(layout, shard_count=shard_count, spare_count=spare_count)
+    shard_count = max(min_shard_count, free_host_count // REPLICA_COUNT - layout.result_shard_count)
+    return msgspec.structs.replace(layout, shard_count=shard_count)

@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from gridtwin.cluster.layout import ETCD_MEMBER_COUNT, Layout
 from gridtwin.errors import InvalidInputError, UnavailableError
@@ -32,6 +32,7 @@ _ROLE_LOAD: dict[Role, int] = {
     "metadata": 3,
     "sequencer": 2,
 }
+_METADATA_ROLES = ("etcd", "metadata")
 _SHARED_DISK_PENALTY = 8
 """Log writes delay etcd's fsyncs, and with them every commit."""
 
@@ -89,10 +90,7 @@ def read_hosts_file(path: Path) -> list[str]:
 
 
 def place_nodes(layout: Layout, hosts: Sequence[str] = (), base_port: int | None = None) -> tuple[NodeConfig, ...]:
-    """Put each node on the least loaded host among the failure domains that its group uses least.
-
-    Without `hosts` every node is on loopback. Without `base_port` a loopback cluster takes free ports.
-    """
+    """Without `hosts` every node is on loopback. Without `base_port` a loopback cluster takes free ports."""
     parsed_hosts = [parse_host(text) for text in hosts] or [Host("127.0.0.1")]
     _validate_hosts(parsed_hosts)
     groups = list(_create_groups(layout))
@@ -100,43 +98,75 @@ def place_nodes(layout: Layout, hosts: Sequence[str] = (), base_port: int | None
         is_local = len(parsed_hosts) == 1 and is_loopback(parsed_hosts[0].name)
         port_count = PORTS_PER_NODE * sum(len(group.names) for group in groups)
         base_port = allocate_ports(port_count) if is_local else DEFAULT_BASE_PORT
-    load = dict.fromkeys(parsed_hosts, 0)
-    node_counts: Counter[Host] = Counter()
-    log_hosts: set[Host] = set()
-    metadata_hosts: set[Host] = set()
-    pair_counts: Counter[tuple[Host, Host]] = Counter()
-    """How many shards two hosts share. The fewer, the more hosts divide the load of one that fails."""
-    nodes = []
-    for role, names, shard in groups:
-        domain_counts = dict.fromkeys((host.domain for host in parsed_hosts), 0)
-        is_metadata = role in ("etcd", "metadata")
-        avoided_hosts = log_hosts if is_metadata else metadata_hosts if role == "log" else set()
+    placement = _Placement(parsed_hosts, base_port)
+    members = [placement.add_group(group) for group in groups]
+    for group, nodes in zip(groups, members, strict=True):
+        if layout.spare_count is None and group.shard is not None:
+            placement.add_spares(nodes, f"spare-{group.shard}", spare_for=group.shard)
+        elif layout.spare_count != 0 and group.role == "etcd":
+            placement.add_spares(nodes, "etcd-spare", is_spare=True)
+    return tuple(placement.nodes)
+
+
+class _Placement:
+    def __init__(self, hosts: Sequence[Host], base_port: int) -> None:
+        self.nodes: list[NodeConfig] = []
+        self._hosts, self._base_port = hosts, base_port
+        self._load = dict.fromkeys(hosts, 0)
+        self._node_counts: Counter[Host] = Counter()
+        self._log_hosts: set[Host] = set()
+        self._metadata_hosts: set[Host] = set()
+        self._pair_counts: Counter[tuple[Host, Host]] = Counter()
+        """How many shards two hosts share. The fewer, the more hosts divide the load of one that fails."""
+
+    def add_group(self, group: _Group) -> list[NodeConfig]:
+        """Put each node on the least loaded host among the failure domains that `group` uses least."""
+        role, names, shard = group
+        domain_counts: Counter[str] = Counter()
         group_counts: Counter[Host] = Counter()
+        # Workers hold no data, so balance matters more for them than spreading over domains.
+        spread, nodes = 0 if role == "worker" else 1, []
         for name in names:
-            # Workers hold no data, so balance matters more for them than spreading over domains.
-            spread = 0 if role == "worker" else 1
             host = min(
-                parsed_hosts,
+                self._hosts,
                 key=lambda host: (
                     spread * domain_counts[host.domain],
                     group_counts[host],
-                    load[host] + _SHARED_DISK_PENALTY * (host in avoided_hosts),
-                    sum(pair_counts[host, other] for other in group_counts if shard is not None),
+                    self._get_load(host, role),
+                    sum(self._pair_counts[host, other] for other in group_counts if shard is not None),
                 ),
             )
-            port = base_port + PORTS_PER_NODE * node_counts[host]
-            nodes.append(NodeConfig(name, role, port, host.name, shard, host.failure_domain))
-            load[host] += _ROLE_LOAD[role]
-            node_counts[host] += 1
+            nodes.append(self._add_node(name, role, host, shard=shard))
             domain_counts[host.domain] += 1
             if shard is not None:
-                pair_counts.update(pair for other in group_counts for pair in ((host, other), (other, host)))
+                self._pair_counts.update(pair for other in group_counts for pair in ((host, other), (other, host)))
             group_counts[host] += 1
-            if role == "log":
-                log_hosts.add(host)
-            elif is_metadata:
-                metadata_hosts.add(host)
-    return tuple(nodes)
+        return nodes
+
+    def add_spares(self, members: Sequence[NodeConfig], prefix: str, **fields: Any) -> None:
+        """One spare in a failure domain without a member can replace any. Otherwise each domain needs its own."""
+        role, domains = members[0].role, {node.domain for node in members}
+        free_hosts = [host for host in self._hosts if all(node.host != host.name for node in members)]
+        choices = [[host for host in free_hosts if host.domain not in domains]]
+        if not choices[0]:
+            choices = [[host for host in free_hosts if host.domain == domain] for domain in sorted(domains)]
+        for index, hosts in enumerate(filter(None, choices)):
+            self._add_node(f"{prefix}-{index}", role, min(hosts, key=lambda host: self._get_load(host, role)), **fields)
+
+    def _get_load(self, host: Host, role: Role) -> int:
+        avoided_hosts = self._log_hosts if role in _METADATA_ROLES else self._metadata_hosts if role == "log" else ()
+        return self._load[host] + _SHARED_DISK_PENALTY * (host in avoided_hosts)
+
+    def _add_node(self, name: str, role: Role, host: Host, **fields: Any) -> NodeConfig:
+        port = self._base_port + PORTS_PER_NODE * self._node_counts[host]
+        self.nodes.append(NodeConfig(name, role, port, host.name, failure_domain=host.failure_domain, **fields))
+        self._load[host] += _ROLE_LOAD[role]
+        self._node_counts[host] += 1
+        if role == "log":
+            self._log_hosts.add(host)
+        elif role in _METADATA_ROLES:
+            self._metadata_hosts.add(host)
+        return self.nodes[-1]
 
 
 def allocate_ports(port_count: int) -> int:
@@ -189,4 +219,4 @@ def _create_groups(layout: Layout) -> Iterator[_Group]:
     yield create_group("sequencer", layout.sequencer_count)
     yield create_group("history", layout.history_count)
     yield create_group("whatif", layout.whatif_count)
-    yield create_group("log", layout.spare_count, "spare")
+    yield create_group("log", layout.spare_count or 0, "spare")

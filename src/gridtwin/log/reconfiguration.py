@@ -11,7 +11,8 @@ from collections.abc import Iterable
 from gridtwin.log.core import ReplicationCore
 from gridtwin.log.membership import Membership, NodeRecord
 from gridtwin.log.messages import LogStatus
-from gridtwin.runtime.config import REPLICA_COUNT, normalize_domain
+from gridtwin.runtime.config import REPLICA_COUNT
+from gridtwin.runtime.spares import rank_replacements
 
 
 def find_removable_member(core: ReplicationCore, now_s: float) -> str | None:
@@ -37,9 +38,9 @@ def _hold_committed_entries(core: ReplicationCore, survivor: LogStatus) -> bool:
     )
 
 
-def should_drain(core: ReplicationCore, record: NodeRecord, now_s: float) -> bool:
+def should_drain(core: ReplicationCore, is_leaving: bool, now_s: float) -> bool:
     """Whether the replica should stop storing entries. It does not while the quorum needs it."""
-    return record.is_drain_requested and len(core.get_storing_statuses(now_s)) == REPLICA_COUNT - 1
+    return is_leaving and len(core.get_storing_statuses(now_s)) == REPLICA_COUNT - 1
 
 
 def can_add_member(core: ReplicationCore, now_s: float) -> bool:
@@ -49,23 +50,19 @@ def can_add_member(core: ReplicationCore, now_s: float) -> bool:
     return len(statuses) == len(core.peers) and all(item.is_in_standing and item.is_redundant for item in statuses)
 
 
-def rank_spares(records: Iterable[NodeRecord], membership: Membership, replaced_name: str | None) -> list[NodeRecord]:
+def rank_spares(
+    records: Iterable[NodeRecord], membership: Membership, replaced_name: str | None, *, is_planned: bool = False
+) -> list[NodeRecord]:
     """Return the nodes that may replace `replaced_name`, best first.
 
-    Two replicas on one host could acknowledge an entry that is on one disk. So a spare shares a host or a failure
-    domain with a survivor only if the whole shard does, as on a single machine.
+    Among equally placed ones, the shard's former members come first, and the spares of other shards last.
     """
-    survivors = [member for member in membership.members if member.name != replaced_name]
-    domains, hosts = {member.domain for member in survivors}, {normalize_domain(item.host) for item in survivors}
-    is_single_domain = len({member.domain for member in membership.members}) == 1
-    is_single_host = len({normalize_domain(member.host) for member in membership.members}) == 1
-    spares = [
-        record
-        for record in records
-        if record.shard in (None, membership.shard)
-        and record.node.name not in membership.names
-        and (is_single_domain or record.node.domain not in domains)
-        and (is_single_host or normalize_domain(record.node.host) not in hosts)
-        and not record.is_drain_requested
+    shard = membership.shard
+    spares = sorted(
+        (record for record in records if record.shard in (None, shard) and not record.is_drain_requested),
+        key=lambda item: (item.shard is None, item.node.spare_for != shard, item.node.spare_for is not None),
+    )
+    by_node = {record.node: record for record in spares}
+    return [
+        by_node[node] for node in rank_replacements(by_node, membership.members, replaced_name, is_planned=is_planned)
     ]
-    return sorted(spares, key=lambda record: (record.node.host in hosts, record.shard is None, record.node.name))

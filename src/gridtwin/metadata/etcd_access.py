@@ -48,4 +48,5 @@ async def wait_for_other_rules(context: NodeContext, rules: AccessRules) -> None
     while _get_access_rules(context) == rules:
         await asyncio.sleep(POLL_INTERVAL_S)
     # The first pause lets the command that has made the change finish.
-    await asyncio.sleep(RESTART_INTERVAL_S * (1 + context.config.get_nodes("etcd").index(context.node)))
+    earlier_count = sum(node.name < context.node.name for node in context.config.get_nodes("etcd"))
+    await asyncio.sleep(RESTART_INTERVAL_S * (1 + earlier_count))

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import time
+from collections.abc import Callable
 from typing import Any
 
 import structlog
@@ -11,7 +12,9 @@ from xxhash import xxh3_64
 
 from gridtwin.errors import UnavailableError
 from gridtwin.metadata.etcd import EtcdStore, RangePage, RejectedRequestError, read_pages
+from gridtwin.metadata.etcd_reconfiguration import collect_results, list_initial_members
 from gridtwin.metadata.etcd_values import DamagedValueError
+from gridtwin.runtime.config import ClusterConfig, NodeConfig
 
 QUOTA_BYTES = 2 * 2**30
 DEFRAGMENTATION_BYTES = QUOTA_BYTES // 4
@@ -27,11 +30,19 @@ logger = structlog.get_logger()
 
 
 class MemberMaintenance:
-    def __init__(self, store: EtcdStore, own_index: int, member_count: int) -> None:
+    def __init__(self, store: EtcdStore, node: NodeConfig, get_config: Callable[[], ClusterConfig]) -> None:
         self.status: dict[str, int | str] = {}
-        self._store = store
-        self._own_index = own_index
-        self._peer_indices = [index for index in range(member_count) if index != own_index]
+        self._store, self._get_config = store, get_config
+        self._own_index = store.get_index(node.public_address)
+        self._peer_indices: list[int] = []
+        """The other members at the last `fetch_peer_revision` that succeeded."""
+
+    async def fetch_own_revision(self) -> int:
+        return await self.fetch_revision(self._own_index)
+
+    def _list_other_indices(self) -> list[int]:
+        indices = (self._store.get_index(node.public_address) for node in self._get_config().get_nodes("etcd"))
+        return [index for index in indices if index != self._own_index]
 
     async def fetch_revision(self, index: int) -> int:
         """Raises UnavailableError unless the member is part of a quorum."""
@@ -39,9 +50,15 @@ class MemberMaintenance:
 
     async def fetch_peer_revision(self) -> int:
         """Return a revision that both peers have. Raises UnavailableError unless they are a quorum by themselves."""
-        if len(self._peer_indices) < 2:
+        if (peer_count := len(list_initial_members(self._get_config())) - 1) < 2:
             raise UnavailableError("the member has fewer than two peers")
-        return min(await asyncio.gather(*map(self.fetch_revision, self._peer_indices)))
+
+        async def ask_node(index: int) -> tuple[int, int]:
+            return index, await self.fetch_revision(index)
+
+        revisions = dict(await collect_results([*map(ask_node, self._list_other_indices())], peer_count))
+        self._peer_indices = sorted(revisions)
+        return min(revisions.values())
 
     async def run(self) -> str:
         """Return the cause once the member is found damaged. Its peers then have everything that is committed."""
@@ -88,7 +105,7 @@ class MemberMaintenance:
         if int((await post("maintenance/status", {}))["dbSize"]) < 0.9 * QUOTA_BYTES:
             # A running member ends its own alarm, after its own defragmentation.
             running_ids = set()
-            for index in self._peer_indices:
+            for index in self._list_other_indices():
                 with contextlib.suppress(UnavailableError):
                     running_ids.add((await self._store.post(index, "maintenance/status", {}))["header"]["member_id"])
             for alarm in space_alarms:

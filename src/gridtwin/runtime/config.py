@@ -42,6 +42,10 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     shard: int | None = None
     """The shard of which a log node is an initial replica; a log node without one is a spare."""
     failure_domain: str | None = None
+    spare_for: int | None = None
+    """The shard for which a spare log node was placed. Another takes it only if it has no equally good one."""
+    is_spare: bool = False
+    """An etcd node that is no initial member, and runs no server until it replaces one."""
 
     @property
     def domain(self) -> str:
@@ -70,7 +74,7 @@ class LogConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_de
     max_data_bytes: int | None = None
     """The limit for one log node's data directory; without it the file system's free space is the limit."""
     replace_after_s: float = 60.0
-    """How long both peers must fail to reach a replica before a spare replaces it."""
+    """How long a replica or an etcd member must be unreachable before a spare replaces it."""
     segment_bytes: int = 64 * 2**20
     scrub_interval_s: float = 3600.0
     """The pause between two passes that verify every local segment."""
@@ -153,8 +157,10 @@ class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omi
     def get_nodes(self, role: Role) -> list[NodeConfig]:
         return [node for node in self.nodes if node.role == role]
 
+    def find_node(self, name: str) -> NodeConfig | None:
+        return next((node for node in self.nodes if node.name == name), None)
+
     def get_node(self, name: str) -> NodeConfig:
-        for node in self.nodes:
-            if node.name == name:
-                return node
-        raise NotFoundError(f"node name={name!r} is not in the configuration")
+        if (node := self.find_node(name)) is None:
+            raise NotFoundError(f"node name={name!r} is not in the configuration")
+        return node

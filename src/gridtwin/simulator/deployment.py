@@ -20,7 +20,7 @@ def get_layout(scenario: Scenario) -> Layout:
         api_count=cluster.api_count,
         history_count=cluster.history_count,
         whatif_count=cluster.whatif_count,
-        spare_count=cluster.spare_log_count,
+        spare_count=cluster.spare_log_count or None,
         metadata=cluster.metadata,
     )
 

@@ -1,0 +1,173 @@
+"""Loses, cuts off, adds and removes machines of a loaded cluster with TLS, and checks the clients' record.
+
+    python -m experiments.host_loss SCHEDULE DIRECTORY      # as root, in a network namespace of its own
+
+journal/automatic-repair.md has the results.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import itertools
+import sys
+import time
+from pathlib import Path
+from types import SimpleNamespace
+
+from experiments.host_loss.machines import ISOLATED_BRIDGE, Machines, get_host
+from experiments.overlapping_faults.trial import Trial
+from gridtwin.cluster.initialization import initialize_cluster
+from gridtwin.cluster.layout import Layout
+from gridtwin.errors import GridtwinError
+from gridtwin.log.administration import fetch_memberships
+from gridtwin.log.formatting import fetch_log_statuses
+from gridtwin.metadata.etcd import EtcdStore
+from gridtwin.metadata.etcd_reconfiguration import fetch_members, fetch_members_from_any, get_peer_url
+from gridtwin.metadata.factory import create_store
+from gridtwin.model.state import Reason
+from gridtwin.runtime.config import EstimationConfig
+from gridtwin.runtime.config_file import load_config
+from gridtwin.runtime.rpc import RpcPool
+from gridtwin.runtime.security import Security
+from tests.estimation.support import create_system
+
+LAYOUT = Layout(2, 0, worker_count=3, history_count=2, whatif_count=2, metadata="etcd")
+REPAIR_TIMEOUT_S = 180
+
+
+class HostTrial(Trial):
+    def __init__(self, machines, system, directory):
+        config_path = machines.config_path
+        super().__init__(
+            SimpleNamespace(config_path=config_path, config=load_config(config_path)), system, directory, 1
+        )
+        self.machines, self.complete_times_s = machines, []
+
+    def get_loops(self):
+        return *super().get_loops(), self._time_versions
+
+    async def _time_versions(self):
+        while True:
+            with contextlib.suppress(GridtwinError):
+                async with self.connect() as client, client.subscribe() as updates:
+                    async for update in updates:
+                        states = (update.get_state(area) for area in update.areas)
+                        if not any((state.buses["reason"] == Reason.NO_FRAME).any() for state in states):
+                            self.complete_times_s.append(time.monotonic())
+
+    def log_gaps(self):
+        times_s, self.complete_times_s = [*self.complete_times_s, time.monotonic()], self.complete_times_s[-1:]
+        gaps_s = sorted(round(end - start, 2) for start, end in itertools.pairwise(times_s))
+        self.log(f"{len(times_s)} complete versions; longest gaps in s: {gaps_s[::-1][:4]}")
+
+    async def list_groups(self):
+        """Return the members of etcd and of each shard, or None unless each has three that serve."""
+        security = Security.from_config(config := load_config(self.config_path))
+        store, etcd, peers = create_store(config, security), EtcdStore([], security.mutual_client_context), None
+        try:
+            urls = {item.peer_url for item in (await fetch_members_from_any(etcd, config.get_nodes("etcd")))[1]}
+            groups = [[node for node in config.get_nodes("etcd") if get_peer_url(node) in urls]]
+            await asyncio.gather(*(fetch_members(etcd, node) for node in groups[0]))
+            groups += [list(item.members) for item in await fetch_memberships(store, config)]
+            statuses = await fetch_log_statuses(itertools.chain(*groups[1:]), peers := RpcPool(security))
+            serving_count = sum(item.state == "serving" and not item.absent_names for item in statuses.values())
+            return groups if len(groups[0]) == 3 and serving_count == 3 * len(groups[1:]) else None
+        except GridtwinError:
+            return None
+        finally:
+            await asyncio.gather(store.close(), etcd.close())
+            peers and peers.close()
+
+    async def wait_for_members(self, lost_numbers=(), min_domain_count=1):
+        start_s, lost_hosts = time.monotonic(), set(map(get_host, lost_numbers))
+        while not (
+            (groups := await self.list_groups())
+            and all(len({node.domain for node in group}) >= min_domain_count for group in groups)
+            and lost_hosts.isdisjoint(node.host for group in groups for node in group)
+        ):
+            if time.monotonic() - start_s > REPAIR_TIMEOUT_S:
+                raise SystemExit(f"not repaired: {groups}")
+            await asyncio.sleep(2)
+        names = [[f"{node.name}@{node.host.split('.')[-1]}" for node in group] for group in groups]
+        self.log(f"three members everywhere after {time.monotonic() - start_s:.0f} s: {names}")
+        self.log_gaps()
+        return groups
+
+    async def restart_survivor(self, groups, lost_numbers):
+        """Take the host with the most members among those that had members before."""
+        hosts = [node.host for group in groups for node in group if "spare" not in node.name]
+        number = int(max(hosts, key=hosts.count).split(".")[-1])
+        self.log("restart host", number)
+        self.machines.kill([number])
+        await asyncio.sleep(15)
+        self.machines.start([number])
+        await self.wait_for_members(lost_numbers)
+
+
+async def lose_hosts(trial, numbers):
+    trial.log("destroy hosts", numbers)
+    trial.machines.destroy(numbers)
+    await trial.restart_survivor(await trial.wait_for_members(numbers), numbers)
+    trial.log("reinstall hosts", numbers)
+    trial.machines.start(numbers)
+    await trial.wait_for_members(min_domain_count=3)
+
+
+async def lose_host(trial):
+    groups = await trial.list_groups()
+    hosts = [node.host for group in groups for node in group]
+    await lose_hosts(trial, [int(max((node.host for node in groups[0]), key=hosts.count).split(".")[-1])])
+
+
+async def lose_site(trial):
+    await lose_hosts(trial, [1, 4, 7])
+
+
+async def partition_site(trial):
+    """The site keeps running, with a member and a spare of each group."""
+    trial.log("cut off site 1")
+    trial.machines.connect([1, 4, 7], ISOLATED_BRIDGE)
+    await trial.wait_for_members([1, 4, 7])
+    trial.log("heal")
+    trial.machines.connect([1, 4, 7])
+    await trial.wait_for_members(min_domain_count=3)
+
+
+SCHEDULES = {function.__name__: function for function in (lose_host, lose_site, partition_site)}
+
+
+async def run_schedule(machines, system, directory, schedule):
+    trial = HostTrial(machines, system, directory)
+    await trial.run_command("cluster", "bootstrap")
+    await trial.wait_for_health(300)
+    await trial.start()
+    trial.log_gaps()
+    try:
+        await schedule(trial)
+        await trial.check_everything()
+    finally:
+        await trial.stop()
+    return trial.violations
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("schedule", choices=SCHEDULES)
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("--bus-count", type=int, default=120)
+    arguments = parser.parse_args()
+    directory, numbers, system = arguments.directory.absolute(), range(1, 10), create_system(arguments.bus_count, 4)
+    has_sites = arguments.schedule != "lose_host"
+    hosts = [get_host(number) + f"@site{number % 3}" * has_sites for number in numbers]
+    settings = {"data_directory": "../data", "estimation": EstimationConfig(version_interval_ms=200.0)}
+    config_path = initialize_cluster(directory / "administrator" / "grid", system, LAYOUT, hosts=hosts, **settings)
+    with Machines(config_path, directory) as machines:
+        for number in numbers:
+            machines.install(number)
+        machines.start(numbers)
+        violations = asyncio.run(run_schedule(machines, system, directory, SCHEDULES[arguments.schedule]))
+    print(f"{len(violations)} violations")
+    sys.exit(bool(violations))
+
+
+main()
