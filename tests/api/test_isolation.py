@@ -103,9 +103,9 @@ async def test_people_take_turns_at_the_render_processes(monkeypatch):
     async def run_job(self, job):
         order.append(job)
         await asyncio.sleep(0)
-        return []
+        return b""
 
-    monkeypatch.setattr(renderer._RenderProcess, "run_job", run_job)
+    monkeypatch.setattr(renderer.JobProcess, "run_job", run_job)
     jobs = renderer.Renderer()
     renders = [jobs.render(number, "eve") for number in range(100)] + [jobs.render("other", "ada")]
     await asyncio.gather(*renders, return_exceptions=True)

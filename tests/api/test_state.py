@@ -5,6 +5,8 @@ import csv
 import dataclasses
 import io
 import json
+import os
+import signal
 import unittest.mock
 
 import numpy as np
@@ -198,8 +200,8 @@ async def test_export_succeeds_after_the_render_process_was_killed(cluster):
     client = cluster.create_client()
     await client.get_state()
     for render_process in cluster.services[0].renderer._processes:
-        if render_process._process is not None:
-            render_process._process.kill()
+        if render_process.pid is not None:
+            os.kill(render_process.pid, signal.SIGKILL)
     await cluster.stop_node(1)
     assert (await client.get_state())["version"] == 1
 

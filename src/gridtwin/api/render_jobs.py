@@ -1,15 +1,10 @@
 """The messages between an API node and its render processes, which do the work that would stall subscribers."""
 
-import struct
-
 import msgspec
 
 from gridtwin.model.storage import ModelLocation
 from gridtwin.protocol.alarms import Condition
 from gridtwin.protocol.operator import ExportFormat
-
-REPLY_HEADER = struct.Struct("<?Q")
-"""Whether the job succeeded, and the length of its output or of a JSON ErrorDetail."""
 
 
 class EncodedVersion(msgspec.Struct, frozen=True):

@@ -1,11 +1,7 @@
-"""The child process that decodes versions and formats them. It serves jobs on its standard streams until they close."""
+"""The child process that decodes versions and formats them."""
 
-import contextlib
 import gzip
-import signal
-import sys
 from functools import cached_property, lru_cache
-from typing import IO
 
 import msgspec
 
@@ -14,7 +10,6 @@ from gridtwin.alarms.rules import AreaTelemetry
 from gridtwin.alarms.tracker import ConditionTracker
 from gridtwin.api import reports
 from gridtwin.api.render_jobs import (
-    REPLY_HEADER,
     EncodedVersion,
     EvaluateAlarms,
     RenderJob,
@@ -23,16 +18,14 @@ from gridtwin.api.render_jobs import (
     RenderState,
     RenderViolations,
 )
-from gridtwin.errors import GridtwinError
 from gridtwin.model.export import create_header, export_state
 from gridtwin.model.export.json_state import JsonEncoder
 from gridtwin.model.state import State, concatenate_states
 from gridtwin.model.storage import ModelLocation
 from gridtwin.model.system import System
 from gridtwin.protocol.alarms import Condition
-from gridtwin.protocol.operator import ErrorDetail
-from gridtwin.runtime.pipes import open_reply_stream, read_message
-from gridtwin.runtime.priority import Priority, set_priority
+from gridtwin.runtime.jobs import prepare_child, serve_jobs
+from gridtwin.runtime.priority import Priority
 from gridtwin.runtime.process import release_freed_memory
 from gridtwin.versions.codec import decode_keyframe, decode_state
 
@@ -101,28 +94,10 @@ class JobRunner:
         return tracker.evaluate_version(state, areas, job.source.version, job.source.as_of_us)
 
 
-def serve_jobs(runner: JobRunner, requests: IO[bytes], replies: IO[bytes]) -> None:
-    """Raises EOFError when `requests` closes."""
-    while True:
-        request = read_message(requests)
-        try:
-            is_success, output = True, runner.run_job(msgspec.msgpack.decode(request, type=RenderJob))
-        except GridtwinError as error:
-            is_success, output = False, msgspec.json.encode(ErrorDetail(error.code, str(error)))
-        replies.writelines((REPLY_HEADER.pack(is_success, len(output)), output))
-        replies.flush()
-        del request, output
-        if runner.has_freed_tables:
-            release_freed_memory()
-
-
 def main() -> None:
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    signal.signal(signal.SIGPIPE, signal.SIG_DFL)
-    set_priority(Priority.INTERACTIVE)
-    replies = open_reply_stream()
-    with contextlib.suppress(EOFError):
-        serve_jobs(JobRunner(), sys.stdin.buffer, replies)
+    prepare_child(Priority.INTERACTIVE)
+    runner = JobRunner()
+    serve_jobs(RenderJob, runner.run_job, lambda: release_freed_memory() if runner.has_freed_tables else None)
 
 
 if __name__ == "__main__":

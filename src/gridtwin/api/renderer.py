@@ -1,20 +1,17 @@
 """Runs render jobs in low-priority child processes, behind a bounded queue, and streams their output."""
 
 import asyncio
-import contextlib
 from collections import Counter
 from collections.abc import Mapping
 
-import msgspec
 from aiohttp import web
 
 from gridtwin.api import limits
 from gridtwin.api.access import CLIENT_KEY
-from gridtwin.api.render_jobs import REPLY_HEADER, RenderJob
-from gridtwin.errors import UnavailableError, create_error
-from gridtwin.protocol.operator import ErrorDetail
+from gridtwin.api.render_jobs import RenderJob
+from gridtwin.errors import UnavailableError
+from gridtwin.runtime.jobs import JobProcess
 from gridtwin.runtime.launcher import get_module_command
-from gridtwin.runtime.pipes import LENGTH
 from gridtwin.runtime.rate_limits import RateLimitedError
 
 PROCESS_COUNT = 2
@@ -28,55 +25,15 @@ Chunks = list[bytes]
 """An output is never joined: copying 40 MB would block the event loop for longer than a fan-out takes."""
 
 
-class _RenderProcess:
-    """A child that exits when its standard input closes, and so also when the node is killed."""
-
-    def __init__(self) -> None:
-        self._process: asyncio.subprocess.Process | None = None
-
-    async def run_job(self, job: RenderJob) -> Chunks:
-        try:
-            async with asyncio.timeout(JOB_TIMEOUT_S):
-                is_success, chunks = await self._exchange(msgspec.msgpack.encode(job))
-        except BaseException as error:
-            await self.stop()
-            if isinstance(error, OSError | EOFError):
-                raise UnavailableError(f"the render process failed: {error!r}", 1.0) from error
-            raise
-        if not is_success:
-            detail = msgspec.json.decode(b"".join(chunks), type=ErrorDetail)
-            raise create_error(detail.code, detail.message)
-        return chunks
-
-    async def stop(self) -> None:
-        process, self._process = self._process, None
-        if process is not None:
-            with contextlib.suppress(ProcessLookupError):
-                process.kill()
-            await process.communicate()
-
-    async def _exchange(self, request: bytes) -> tuple[bool, Chunks]:
-        if self._process is None or self._process.returncode is not None:
-            self._process = await asyncio.create_subprocess_exec(
-                *get_module_command("gridtwin.api.render_process"),
-                stdin=asyncio.subprocess.PIPE,
-                stdout=asyncio.subprocess.PIPE,
-                limit=CHUNK_BYTES,
-            )
-        stdin, stdout = self._process.stdin, self._process.stdout
-        assert stdin is not None
-        assert stdout is not None
-        stdin.writelines((LENGTH.pack(len(request)), request))
-        await stdin.drain()
-        is_success, size = REPLY_HEADER.unpack(await stdout.readexactly(REPLY_HEADER.size))
-        chunks = [await stdout.readexactly(min(CHUNK_BYTES, size - start)) for start in range(0, size, CHUNK_BYTES)]
-        return is_success, chunks
+def _split_output(output: bytes) -> Chunks:
+    return [output[start : start + CHUNK_BYTES] for start in range(0, len(output), CHUNK_BYTES)]
 
 
 class Renderer:
     def __init__(self) -> None:
-        self._processes = [_RenderProcess() for _ in range(PROCESS_COUNT)]
-        self._idle_processes: asyncio.LifoQueue[_RenderProcess] = asyncio.LifoQueue()
+        command = get_module_command("gridtwin.api.render_process")
+        self._processes = [JobProcess("render", command, JOB_TIMEOUT_S) for _ in range(PROCESS_COUNT)]
+        self._idle_processes: asyncio.LifoQueue[JobProcess] = asyncio.LifoQueue()
         for process in self._processes:
             self._idle_processes.put_nowait(process)
         self._pending: dict[RenderJob, asyncio.Task[Chunks]] = {}
@@ -127,14 +84,15 @@ class Renderer:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
         for process in self._processes:
-            await process.stop()
+            process.stop()
 
     async def _run_job(self, job: RenderJob, name: str) -> Chunks:
         try:
             async with self._turns.setdefault(name, asyncio.Lock()):
                 process = await self._idle_processes.get()
             try:
-                return await process.run_job(job)
+                output = await process.run_job(job)
+                return [output] if len(output) <= CHUNK_BYTES else await asyncio.to_thread(_split_output, output)
             finally:
                 self._idle_processes.put_nowait(process)
         finally:

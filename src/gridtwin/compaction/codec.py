@@ -3,8 +3,6 @@
 import asyncio
 import contextlib
 import os
-import subprocess
-import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
@@ -14,11 +12,13 @@ import msgspec
 import psutil
 
 from gridtwin.compaction.slots import acquire_slot
-from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.log.segment import Segment
 from gridtwin.model.storage import ModelLocation
-from gridtwin.runtime.launcher import bind_to_parent, get_module_command
+from gridtwin.runtime.jobs import JobProcess
+from gridtwin.runtime.launcher import get_module_command
 
+JOB_TIMEOUT_S = 600.0
+"""A segment takes seconds of CPU, of which the idle priority gets little on a busy machine."""
 IDLE_TIMEOUT_S = 3.0
 """The child process, which holds a few hundred MiB, exits after this long without a job."""
 MAX_PROCESS_AGE_S = 60.0
@@ -35,10 +35,8 @@ class CompactionJob(msgspec.Struct):
 
 
 class CompactionResult(msgspec.Struct):
-    reading_count: int = 0
-    checksum: int = 0
-    error: str | None = None
-    is_permanent: bool = False
+    reading_count: int
+    checksum: int
 
 
 class ParquetCodec:
@@ -60,8 +58,9 @@ class ParquetCodec:
         self._slot: BinaryIO | None = None
         self._started_at_s = 0.0
         options = ["--idle-priority"] if has_idle_priority else []
-        self._command = bind_to_parent(get_module_command("gridtwin.compaction.worker", *options))
-        self._process: subprocess.Popen[bytes] | None = None
+        self._process = JobProcess(
+            "compactor", get_module_command("gridtwin.compaction.worker", *options), JOB_TIMEOUT_S
+        )
         self._idle_timer: asyncio.TimerHandle | None = None
         self._compacted_bytes = self._compacted_reading_count = 0
 
@@ -69,7 +68,7 @@ class ParquetCodec:
         """Return totals since the node started, for the segments that it compacted itself."""
         times = os.times()
         cpu_time_s = times.children_user + times.children_system
-        if self._process is not None:
+        if self._process.pid is not None:
             with contextlib.suppress(psutil.Error):
                 cpu_time_s += sum(psutil.Process(self._process.pid).cpu_times()[:2])
         return {
@@ -89,14 +88,13 @@ class ParquetCodec:
         try:
             if self._slot is None and self._slot_directory is not None:
                 self._slot = await acquire_slot(self._slot_directory)
-            self._process = self._process or self._start_process()
-            result = await asyncio.to_thread(_run_job, self._process, job)
+            if self._process.pid is None:
+                self._started_at_s = time.monotonic()
+            result = msgspec.msgpack.decode(await self._process.run_job(job), type=CompactionResult)
         except BaseException:
             self.close()
             raise
         self._idle_timer = asyncio.get_running_loop().call_later(IDLE_TIMEOUT_S, self.close)
-        if result.error is not None:
-            raise InvalidInputError(result.error) if result.is_permanent else UnavailableError(result.error)
         self._compacted_bytes += output_path.stat().st_size
         self._compacted_reading_count += result.reading_count
         return result.checksum
@@ -107,31 +105,7 @@ class ParquetCodec:
         return expand_payloads(path, indexes, areas)
 
     def close(self) -> None:
-        if self._process is not None:
-            self._process.kill()
-            # A process at idle priority can take long to exit.
-            threading.Thread(target=_reap_process, args=(self._process,), daemon=True).start()
-            self._process = None
+        self._process.stop()
         if self._slot is not None:
             self._slot.close()
             self._slot = None
-
-    def _start_process(self) -> subprocess.Popen[bytes]:
-        self._started_at_s = time.monotonic()
-        # The event loop's own subprocess support would fork the whole node, and stall it meanwhile.
-        return subprocess.Popen(self._command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-
-
-def _run_job(process: subprocess.Popen[bytes], job: CompactionJob) -> CompactionResult:
-    assert process.stdin is not None
-    assert process.stdout is not None
-    os.write(process.stdin.fileno(), msgspec.json.encode(job) + b"\n")
-    line = process.stdout.readline()
-    if not line:
-        raise UnavailableError(f"the compactor process exited with status={process.wait()}")
-    return msgspec.json.decode(line, type=CompactionResult)
-
-
-def _reap_process(process: subprocess.Popen[bytes]) -> None:
-    with process:
-        process.wait()

@@ -1,7 +1,4 @@
-"""The compactor process: `python -m gridtwin.compaction.worker [--idle-priority]`.
-
-It answers each CompactionJob on its standard input, one line of JSON, with a CompactionResult on its standard output.
-"""
+"""The compactor process: `python -m gridtwin.compaction.worker [--idle-priority]`."""
 
 import functools
 import sys
@@ -11,10 +8,11 @@ from pathlib import Path
 import msgspec
 
 from gridtwin.compaction.codec import CompactionJob, CompactionResult
-from gridtwin.errors import InvalidInputError
+from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.log.segment import CorruptSegmentError, drop_cached_pages, get_record_bytes, read_record
 from gridtwin.model.storage import ModelLocation
-from gridtwin.runtime.priority import Priority, set_priority
+from gridtwin.runtime.jobs import prepare_child, serve_jobs
+from gridtwin.runtime.priority import Priority
 
 
 def _read_payloads(job: CompactionJob) -> Iterator[bytes]:
@@ -31,24 +29,24 @@ def _read_payloads(job: CompactionJob) -> Iterator[bytes]:
         drop_cached_pages(file.fileno())
 
 
-def serve_jobs() -> None:
+_load_model = functools.lru_cache(1)(ModelLocation.load_system)
+
+
+def run_job(job: CompactionJob) -> bytes:
+    """InvalidInputError says that the segment can never be compacted."""
     from gridtwin.compaction.writer import compact_payloads
 
-    load_model = functools.lru_cache(1)(ModelLocation.load_system)
-    for line in sys.stdin.buffer:
-        job = msgspec.json.decode(line, type=CompactionJob)
-        system, result = load_model(job.model), CompactionResult()
-        try:
-            result.reading_count, result.checksum = compact_payloads(
-                system, job.first_index, _read_payloads(job), Path(job.output_path)
-            )
-        except (CorruptSegmentError, InvalidInputError, OSError) as error:
-            result.error, result.is_permanent = str(error), isinstance(error, InvalidInputError)
-        sys.stdout.buffer.write(msgspec.json.encode(result) + b"\n")
-        sys.stdout.buffer.flush()
+    try:
+        system = _load_model(job.model)
+    except InvalidInputError as error:
+        raise UnavailableError(str(error)) from error
+    try:
+        result = compact_payloads(system, job.first_index, _read_payloads(job), Path(job.output_path))
+    except (CorruptSegmentError, OSError) as error:
+        raise UnavailableError(str(error)) from error
+    return msgspec.msgpack.encode(CompactionResult(*result))
 
 
 if __name__ == "__main__":
-    if "--idle-priority" in sys.argv[1:]:
-        set_priority(Priority.BACKGROUND)
-    serve_jobs()
+    prepare_child(Priority.BACKGROUND if "--idle-priority" in sys.argv[1:] else None)
+    serve_jobs(CompactionJob, run_job)

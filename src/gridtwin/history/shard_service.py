@@ -18,7 +18,6 @@ from gridtwin.runtime.context import NodeContext
 
 MAX_OPEN_SCAN_COUNT = 16
 CUT_TIMEOUT_S = 1.0
-SCAN_TIMEOUT_S = 120.0
 IDLE_TIMEOUT_S = 60.0
 """After this long without a request, as on a replica that is not preferred, the scanner and its summaries go."""
 
@@ -91,12 +90,9 @@ class ShardHistory:
             scan, store.list_open_segments(), model, list(self._process.ring.locations), store.budget.bytes_per_s
         )
         try:
-            async with asyncio.timeout(SCAN_TIMEOUT_S):
-                return await asyncio.to_thread(self._process.run_job, job)
-        except BaseException as error:
+            return await self._process.run_job(job)
+        except BaseException:
             self._stop_process()
-            if isinstance(error, TimeoutError):
-                raise UnavailableError(f"the history scan took over {SCAN_TIMEOUT_S:g} s", 1.0) from error
             raise
 
     def _check_segments(self, keys: list[tuple[int, int]]) -> None:
