@@ -30,6 +30,7 @@ from gridtwin.runtime.config_file import load_config
 from gridtwin.runtime.rpc import RpcPool
 from gridtwin.runtime.security import Security
 from tests.estimation.support import create_system
+from tests.rollout.support import run_command
 
 LAYOUT = Layout(2, 0, worker_count=3, history_count=2, whatif_count=2, metadata="etcd")
 REPAIR_TIMEOUT_S = 180
@@ -133,7 +134,41 @@ async def partition_site(trial):
     await trial.wait_for_members(min_domain_count=3)
 
 
-SCHEDULES = {function.__name__: function for function in (lose_host, lose_site, partition_site)}
+async def exchange_hosts(trial):
+    """Grow by a host, replace a running one that has a sequencer and an etcd member, and remove a destroyed one."""
+    nodes = load_config(trial.config_path).nodes
+
+    async def add_host(number, site, *options):
+        output = trial.machines.directory / str(number) / "grid"
+        await trial.run_command(
+            "cluster", "add-host", options=(f"{get_host(number)}@{site}", "--output", output, *options)
+        )
+        trial.machines.install(number)
+        trial.machines.start([number])
+        await trial.wait_for_health(120)
+        await asyncio.sleep(5)
+        trial.log_gaps()
+
+    await add_host(10, "site1", "--workers", "1", "--api-nodes", "1")
+    for number, name in ((11, "etcd-0"), (12, "log-0-0"), (13, "sequencer-0")):
+        old = next(node for node in nodes if node.name == name)
+        if (old_number := int(old.host.split(".")[-1])) not in trial.machines.processes:
+            continue
+        await add_host(number, old.failure_domain, "--like", old.host)
+        if name == "log-0-0":
+            trial.machines.destroy([old_number])
+        await trial.run_command("cluster", "remove-host", options=(old.host,))
+        await asyncio.sleep(30)  # The etcd members restart meanwhile.
+        await trial.wait_for_members([old_number], min_domain_count=3)
+        trial.machines.kill({old_number} & trial.machines.processes.keys())
+    trial.log("power loss")  # The earlier hosts start with their first export.
+    trial.machines.kill(numbers := list(trial.machines.processes))
+    trial.machines.start(numbers)
+    await trial.wait_for_health(240)
+    trial.log((await run_command("cluster", "status", trial.config_path))[1])
+
+
+SCHEDULES = {function.__name__: function for function in (lose_host, lose_site, partition_site, exchange_hosts)}
 
 
 async def run_schedule(machines, system, directory, schedule):

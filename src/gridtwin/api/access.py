@@ -24,6 +24,9 @@ class AccessControl:
     def __init__(self, config: ClusterConfig, security: Security) -> None:
         self.credentials = security.credentials
         self._security = security
+        self.set_nodes(config)
+
+    def set_nodes(self, config: ClusterConfig) -> None:
         addresses = tuple(node.public_address for node in config.get_nodes("api"))
         profile = ConnectionProfile(addresses, "", tls=config.tls)
         self.api_urls = [profile.get_url(address) for address in addresses]

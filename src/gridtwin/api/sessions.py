@@ -8,6 +8,7 @@ import msgspec
 from gridtwin.errors import UnavailableError
 from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.credentials import Principal
+from gridtwin.runtime.peers import list_peer_addresses
 
 PEER_TIMEOUT_S = 1.0
 STORE_TIMEOUT_S = 2.0
@@ -22,7 +23,6 @@ class Sessions:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self._records = context.security.credentials.records
-        self._peers = [node.rpc_address for node in context.config.get_nodes("api") if node.name != context.node.name]
         context.server.register(EndSession, self._apply_end)
 
     def create_session(self, principal: Principal) -> Principal:
@@ -35,7 +35,9 @@ class Sessions:
         request, context = EndSession(principal), self._context
         self._apply_end(request)
         saving = asyncio.wait_for(self._records.save_changes(context.metadata), STORE_TIMEOUT_S)
-        calls = [context.peers.get(peer).call(request, bool, PEER_TIMEOUT_S) for peer in self._peers]
+        calls = [
+            context.peers.get(peer).call(request, bool, PEER_TIMEOUT_S) for peer in list_peer_addresses(context, "api")
+        ]
         store_error, *confirmations = await asyncio.gather(saving, *calls, return_exceptions=True)
         if store_error is not None and not all(result is True for result in confirmations):
             raise UnavailableError("the session has ended on this node, but another API node cannot be told yet", 1.0)

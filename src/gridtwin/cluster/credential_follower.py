@@ -39,8 +39,6 @@ class CredentialFollower:
         self._context, self._verifier = context, context.security.credentials
         self._store = get_unchecked_store(context.metadata)
         self._is_public = context.node.role in PUBLIC_ROLES
-        sources = exchange.select_sources(context.config, context.node.shard or 0) if self._is_public else []
-        self._sources = [node for node in sources if node != context.node]
         self._record_sources: set[NodeConfig] = set()
         """Those that have supplied their records."""
         self._registry_path = context.data_directory / REGISTRY_NAME
@@ -55,6 +53,12 @@ class CredentialFollower:
         context.server.register(exchange.OfferRegistry, self._accept_offer)
         context.server.register(GetCredentialRecords, lambda _: self._verifier.records.get_records())
         context.add_status("access", lambda: {"credentials": self._get_status()})
+
+    @property
+    def _sources(self) -> list[NodeConfig]:
+        own = self._context.node
+        sources = exchange.select_sources(self._context.config, own.shard or 0) if self._is_public else []
+        return [node for node in sources if node.name != own.name]
 
     async def run(self) -> None:
         context = self._context

@@ -88,7 +88,7 @@ class RelayedStore:
         await self._store.close()
 
     async def _read(self, request: PollMetadata) -> dict[str, Versioned]:
-        index = self._relay_index if time.monotonic() < self._fallback_end_s else 0
+        index = self._relay_index % len(self._relays) if time.monotonic() < self._fallback_end_s else 0
 
         async def ask_relay() -> dict[str, Versioned]:
             try:

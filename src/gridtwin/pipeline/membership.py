@@ -1,7 +1,8 @@
 """Decides which workers take part in attempts, and which areas each gets. No I/O; time is an argument."""
 
+import functools
 from collections import Counter
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 
 from gridtwin.versions.messages import HEARTBEAT_INTERVAL_S, AttemptResult
@@ -39,7 +40,8 @@ class _Worker:
 
 class WorkerMonitor:
     def __init__(self, names: Sequence[str]) -> None:
-        self._workers = {name: _Worker() for name in names}
+        self._workers: dict[str, _Worker] = {}
+        self.set_names(names)
         self.max_timeout_s = SUSPICION_TIMEOUT_S + 4 * (get_heartbeat_interval_s(len(names)) - HEARTBEAT_INTERVAL_S)
         self.suspicion_timeout_s = self.max_timeout_s
         self._longest_silences_s = [self.max_timeout_s, self.max_timeout_s]
@@ -51,6 +53,11 @@ class WorkerMonitor:
         self.missed_shards: dict[str, list[int]] = {}
         """For each worker that lacked frames in the newest finished attempt, their shards."""
         self._confirmed_cut_off: set[str] = set()
+
+    def set_names(self, names: Sequence[str]) -> None:
+        """A worker that is no longer among them is not selected, but can finish its attempts."""
+        self._names = list(names)
+        self._workers |= {name: _Worker() for name in names if name not in self._workers}
 
     def record_silence(self, silence_s: float, now_s: float) -> None:
         """Adapt `suspicion_timeout_s` to the time between two heartbeats of one node, unless that was a failure."""
@@ -93,7 +100,7 @@ class WorkerMonitor:
 
     def plan_link_checks(self, now_s: float) -> tuple[list[str], list[str]]:
         """Return the live workers whose links are in doubt, and the other live workers, which they must reach."""
-        live = [name for name in self._workers if self.is_live(name, now_s)]
+        live = [name for name in self._names if self.is_live(name, now_s)]
         unchecked = [name for name in live if self._workers[name].needs_link_check]
         return unchecked, [name for name in live if name not in unchecked]
 
@@ -104,7 +111,7 @@ class WorkerMonitor:
 
     def select_workers(self, now_s: float) -> list[str]:
         """Return the workers that should have areas, in configuration order."""
-        live = {name: worker for name, worker in self._workers.items() if self.is_live(name, now_s)}
+        live = {name: self._workers[name] for name in self._names if self.is_live(name, now_s)}
         quarantined = [name for name, worker in live.items() if now_s - worker.quarantined_at_s < worker.quarantine_s]
         quarantined.sort(key=lambda name: -live[name].quarantined_at_s)
         # If many workers fail, the cause is not theirs, and excluding them would only overload the rest.
@@ -162,6 +169,25 @@ class WorkerMonitor:
             self._cut_off_since_s.pop(name, None)
             self._confirmed_cut_off.discard(name)
         return name
+
+
+class HomeAssignment:
+    """Divides the areas among the workers. An added worker counts from its first use on, so that none waits for it."""
+
+    def __init__(self, names: Sequence[str], assign_areas: Callable[[int], list[int]]) -> None:
+        """`assign_areas` returns each area's worker index for a number of workers."""
+        self._listed_names, self._names = list(names), list(names)
+        self._assign_areas = functools.cache(assign_areas)
+
+    def set_names(self, names: Sequence[str]) -> None:
+        self._listed_names = list(names)
+
+    def place_areas(self, workers: Sequence[str]) -> list[int]:
+        """Return, for each area, an index into `workers`."""
+        self._names = [
+            name for name in dict.fromkeys((*self._listed_names, *workers)) if name in workers or name in self._names
+        ]
+        return place_areas(self._assign_areas(len(self._names)), [self._names.index(name) for name in workers])
 
 
 def place_areas(home_worker: Sequence[int], live_indices: Sequence[int]) -> list[int]:

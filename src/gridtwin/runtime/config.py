@@ -129,6 +129,9 @@ class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omi
     incarnation_id: str | None = None
     """Drawn by `cluster init`, `restore` and `cluster reset`; never edit it. Nodes, disks and metadata of different
     incarnations do not mix. A cluster that 0.4.0 or earlier has created has none. See journal/incarnations.md."""
+    nodes_revision: int = 0
+    """Counts the runs of `cluster add-host` and `remove-host`; never edit it. A node that has heard of a later one uses
+    that list of nodes instead."""
     tls: TlsMode = "off_loopback"
     public_hosts: tuple[str, ...] = ()
     """The names or addresses of proxies and NAT that clients dial. `gridtwin cluster certify` adds them to every

@@ -22,6 +22,7 @@ from gridtwin.errors import InvalidInputError
 from gridtwin.files import write_file_atomically
 from gridtwin.model.times import get_system_time_us
 from gridtwin.runtime.authority import Authority, create_signature, has_valid_signature
+from gridtwin.runtime.config import NodeConfig
 from gridtwin.runtime.credentials import (
     TOKEN_PREFIX,
     CredentialRole,
@@ -88,6 +89,9 @@ class Registry(msgspec.Struct, frozen=True):
     backup_target: BackupTarget | None = None
     host_generations: Mapping[str, int] = {}
     """A host's certificates of a lower generation are revoked, also those whose serial numbers are not known."""
+    nodes: tuple[NodeConfig, ...] = ()
+    nodes_revision: int = 0
+    """As in ClusterConfig. `nodes` is empty while it is 0."""
 
     @property
     def order(self) -> tuple[int, int]:

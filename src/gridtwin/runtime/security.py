@@ -30,7 +30,7 @@ class Security:
         """The process presents the first of `certificate_paths` that it can read."""
         self.paths, self._tls = SecretPaths.from_config(config), config.tls
         self._incarnation = format_incarnation(config.incarnation_id)
-        self._names = {node.rpc_address: node.name for node in config.nodes}
+        self.set_nodes(config)
         readable_paths = (path for path in certificate_paths if os.access(path, os.R_OK))
         self.certificate_path = next(readable_paths, certificate_paths[0])
         for path in (self.paths.ca_certificate, self.certificate_path):
@@ -69,6 +69,9 @@ class Security:
         paths = SecretPaths.from_config(config)
         _certify_if_possible(config, [node])
         return cls(config, (paths.get_node_certificate(node), paths.get_host_certificate(node.host)))
+
+    def set_nodes(self, config: ClusterConfig) -> None:
+        self._names = {node.rpc_address: node.name for node in config.nodes}
 
     def load_own_registry(self) -> None:
         """Every change is written to the administrator's directory, whereas a host's export can be of any age."""

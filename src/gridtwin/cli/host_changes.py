@@ -1,0 +1,126 @@
+"""The steps of adding and removing a host. Each command can be repeated after an interruption."""
+
+import asyncio
+import contextlib
+from collections.abc import Mapping
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from gridtwin.cli.connections import Connections
+from gridtwin.cli.options import print_progress
+from gridtwin.cli.registry_changes import change_registry, create_editor, report_warning, upgrade_if_needed
+from gridtwin.cluster.host_export import require_output_directory
+from gridtwin.cluster.host_plans import STATELESS_ROLES, plan_added_nodes, plan_remaining_nodes, require_successors
+from gridtwin.cluster.node_list import REMOVAL_DELAY_S, merge_nodes
+from gridtwin.cluster.placement import Host
+from gridtwin.cluster.replica_groups import ReplicaGroups
+from gridtwin.errors import InvalidInputError, NotFoundError, UnavailableError
+from gridtwin.files import read_toml
+from gridtwin.runtime.certificates import read_issued_serials
+from gridtwin.runtime.config import ClusterConfig, NodeConfig, Role, normalize_domain
+from gridtwin.runtime.config_file import resolve_config_path, save_config, validate_config
+from gridtwin.runtime.registry import Registry
+from gridtwin.runtime.spares import is_on_one_host
+from gridtwin.runtime.status import require_one_release
+
+
+class HostChange:
+    def __init__(self, config_path: Path, cluster: Connections) -> None:
+        self._path, self._cluster = resolve_config_path(config_path), cluster
+        self._config = cluster.config
+
+    async def add_host(
+        self, host: Host, base_port: int | None, counts: Mapping[Role, int], model_host: str | None, output: Path
+    ) -> list[NodeConfig]:
+        """Return the host's nodes."""
+        await self._prepare_change()
+        config = self._config
+        if present := [node for node in config.nodes if normalize_domain(node.host) == normalize_domain(host.name)]:
+            raise InvalidInputError(
+                f"host={host.name!r} has {len(present)} nodes already; see `gridtwin cluster export-host`"
+            )
+        if is_on_one_host(config.nodes):
+            raise InvalidInputError(
+                "the cluster is on one machine, with all replicas; it cannot be spread over several"
+            )
+        if host.failure_domain is None and all(node.failure_domain for node in config.nodes):
+            domains = sorted({node.domain for node in config.nodes})
+            raise InvalidInputError(f"host={host.name!r} has no failure domain; expected HOST@DOMAIN, as in {domains}")
+        if model_host is not None:
+            self._list_nodes(model_host)
+        require_output_directory(config, host.name, output)
+        async with self._open_groups() as source:
+            groups = await source.fetch_groups(await source.fetch_running_names())
+        port = base_port or min(node.port for node in config.nodes)
+        nodes = plan_added_nodes(config, groups, host, port, counts, model_host)
+        await self._publish_nodes((*config.nodes, *nodes))
+        return nodes
+
+    async def remove_host(self, host: str, timeout_s: float) -> None:
+        await self._prepare_change()
+        is_listed = any(node.host == host for node in self._config.nodes)
+        if is_listed or host not in read_issued_serials(self._cluster.security.paths):
+            await self._remove_nodes(host, timeout_s)
+        serials = read_issued_serials(self._cluster.security.paths).get(host, [])
+        async with change_registry(self._cluster, lambda registry: registry.revoke_host(host, serials), host):
+            print_progress("Its certificates are revoked; the etcd members restart in turn to apply that")
+
+    async def _remove_nodes(self, host: str, timeout_s: float) -> None:
+        config, nodes = self._config, self._list_nodes(host)
+        counts = {role: sum(node.host != host for node in config.get_nodes(role)) for role in STATELESS_ROLES}
+        roles = sorted({node.role for node in nodes} & counts.keys())
+        if last_roles := [role for role in roles if not counts[role]] + [n.role for n in nodes if n.role == "metadata"]:
+            raise InvalidInputError(
+                f"{host=} has the last nodes of the roles {last_roles}; add a host with --like {host}"
+            )
+        async with self._open_groups() as source:
+            running_names = await source.fetch_running_names()
+            require_successors(await source.fetch_groups(running_names), host, running_names)
+            try:
+                await asyncio.wait_for(source.drain_host(host, print_progress), timeout_s)
+            except TimeoutError:
+                raise UnavailableError(f"{host=} is not drained after {timeout_s=:g}; repeat the command") from None
+            await self._publish_nodes(
+                plan_remaining_nodes(config, await source.fetch_groups(running_names), host), host
+            )
+            await asyncio.sleep(2 * REMOVAL_DELAY_S)
+            await source.delete_records(nodes)
+        if single_roles := [role for role in roles if counts[role] == 1]:
+            report_warning(f"warning: the roles {single_roles} now have one node, and no standby")
+
+    def _list_nodes(self, host: str) -> list[NodeConfig]:
+        if not (nodes := [node for node in self._config.nodes if node.host == host]):
+            hosts = sorted({node.host for node in self._config.nodes})
+            raise NotFoundError(f"{host=} has no node; expected one of {', '.join(hosts[:10])}")
+        return nodes
+
+    def _open_groups(self) -> contextlib.aclosing[ReplicaGroups]:
+        cluster = self._cluster
+        return contextlib.aclosing(ReplicaGroups(self._config, cluster.security, cluster.store, cluster.peers))
+
+    async def _prepare_change(self) -> None:
+        """The directory's list can be older than the cluster's, as after an interruption or `credentials recover`."""
+        await require_one_release(self._config, self._cluster.peers, "change the hosts")
+        await upgrade_if_needed(self._cluster)
+        await create_editor(self._cluster).fetch_registry()
+        self._save_nodes(merge_nodes(self._config, self._cluster.security.credentials.registry))
+
+    async def _publish_nodes(self, nodes: tuple[NodeConfig, ...], removed_host: str | None = None) -> None:
+        config = replace(self._config, nodes=nodes, nodes_revision=self._config.nodes_revision + 1)
+        validate_config(config)
+
+        def set_nodes(registry: Registry) -> Registry:
+            if registry.nodes_revision >= config.nodes_revision:
+                raise UnavailableError("another command has changed the hosts meanwhile; repeat this one")
+            return replace(registry, nodes=nodes, nodes_revision=config.nodes_revision)
+
+        async with change_registry(self._cluster, set_nodes, removed_host):
+            self._save_nodes(config)
+
+    def _save_nodes(self, config: ClusterConfig) -> None:
+        if config is not self._config:
+            # The loaded configuration has absolute paths, which would not be valid on other machines.
+            original = read_toml(self._path, ClusterConfig)
+            save_config(replace(original, nodes=config.nodes, nodes_revision=config.nodes_revision), self._path)
+            self._config, self._cluster = config, self._cluster._replace(config=config)

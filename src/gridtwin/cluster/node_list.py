@@ -1,0 +1,49 @@
+"""The list of nodes travels in the signed registry, so every node learns of added and removed hosts.
+
+The registry's list holds if its `nodes_revision` is higher than that of cluster.toml.
+"""
+
+import asyncio
+
+import structlog
+from msgspec.structs import replace
+
+from gridtwin.runtime.config import ClusterConfig
+from gridtwin.runtime.context import NodeContext
+from gridtwin.runtime.registry import Registry
+
+REMOVAL_DELAY_S = 2.0
+"""A removed node serves this much longer, until the others have stopped using it."""
+
+logger = structlog.get_logger()
+
+
+def merge_nodes(config: ClusterConfig, registry: Registry) -> ClusterConfig:
+    if registry.nodes_revision <= config.nodes_revision:
+        return config
+    return replace(config, nodes=registry.nodes, nodes_revision=registry.nodes_revision)
+
+
+def follow_node_list(context: NodeContext) -> asyncio.Event:
+    """Keep `context.config` current. The result is set when the node is no longer listed."""
+    verifier, is_removed = context.security.credentials, asyncio.Event()
+
+    def adopt_nodes() -> None:
+        if (config := merge_nodes(context.config, verifier.registry)) is context.config:
+            return
+        logger.info("node_list_adopted", revision=config.nodes_revision, node_count=len(config.nodes))
+        if config.find_node(context.node.name) is None:
+            is_removed.set()
+            return
+        context.config = config
+        for listener in context.node_listeners:
+            listener(config)
+
+    verifier.add_revocation_listener(adopt_nodes)
+    adopt_nodes()
+    return is_removed
+
+
+async def wait_for_removal(is_removed: asyncio.Event) -> None:
+    await is_removed.wait()
+    await asyncio.sleep(REMOVAL_DELAY_S)
