@@ -192,3 +192,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Replicas share {{ $labels.mount_point }}, and no backup is under a day old; losing that disk loses the data."
+
+      - alert: GridtwinBackupsStopped
+        expr: >-
+          min(gridtwin_last_backup_age_seconds) > 86400 < +Inf
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster has been backed up before, but not in the last day; read the log of the backup command."

@@ -94,21 +94,20 @@ class HostTrial(Trial):
         self.log_gaps()
         return groups
 
-    async def restart_survivor(self, groups, lost_numbers):
-        """Take the host with the most members among those that had members before."""
-        hosts = [node.host for group in groups for node in group if "spare" not in node.name]
-        number = int(max(hosts, key=hosts.count).split(".")[-1])
-        self.log("restart host", number)
-        self.machines.kill([number])
-        await asyncio.sleep(15)
-        self.machines.start([number])
-        await self.wait_for_members(lost_numbers)
+    async def restart_survivors(self, groups, lost_numbers):
+        """For each group in turn, the host of its oldest member."""
+        for number in dict.fromkeys(int(group[0].host.split(".")[-1]) for group in groups):
+            self.log("restart host", number)
+            self.machines.kill([number])
+            await asyncio.sleep(15)
+            self.machines.start([number])
+            await self.wait_for_members(lost_numbers)
 
 
 async def lose_hosts(trial, numbers):
     trial.log("destroy hosts", numbers)
     trial.machines.destroy(numbers)
-    await trial.restart_survivor(await trial.wait_for_members(numbers), numbers)
+    await trial.restart_survivors(await trial.wait_for_members(numbers), numbers)
     trial.log("reinstall hosts", numbers)
     trial.machines.start(numbers)
     await trial.wait_for_members(min_domain_count=3)

@@ -36,8 +36,23 @@ def create_backup(
     verify: Annotated[
         bool, typer.Option("--verify", help="Also read everything that earlier runs have copied.")
     ] = False,
+    interval_s: Annotated[
+        float | None, typer.Option(min=1, max=31_622_400, help="Keep running, and start a backup this often.")
+    ] = None,
 ) -> None:
     """Copy what the running cluster has added since the last backup there. Its secrets are encrypted."""
+    from gridtwin.backup.schedule import run_periodically
+    from gridtwin.cluster.foreground import stop_on_signal
+    from gridtwin.runtime.config_file import load_config
+
+    if interval_s is None:
+        return _run_backup(config_path, location, endpoint_url, verify)
+    load_config(config_path), _open_backup(location, endpoint_url)  # A mistake in the arguments ends the command.
+    with stop_on_signal():
+        run_periodically(lambda: _run_backup(config_path, location, endpoint_url, verify), interval_s, _report_progress)
+
+
+def _run_backup(config_path: Path, location: str, endpoint_url: str | None, verify: bool) -> None:
     from gridtwin.backup.create import BackupRun
     from gridtwin.backup.key_directory import KeyDirectory
     from gridtwin.backup.verification import find_damage

@@ -1,0 +1,107 @@
+"""Hosts are added to and removed from a running cluster."""
+
+import asyncio
+import contextlib
+
+import pytest
+from msgspec.structs import replace
+
+from gridtwin.cluster.control import fetch_statuses
+from gridtwin.cluster.host_plans import ReplicaGroup, plan_added_nodes, plan_remaining_nodes, require_successors
+from gridtwin.cluster.initialization import initialize_cluster
+from gridtwin.cluster.layout import Layout
+from gridtwin.cluster.placement import Host, allocate_ports, place_nodes
+from gridtwin.cluster.supervisor import Supervisor
+from gridtwin.errors import InvalidInputError
+from gridtwin.pipeline.membership import HomeAssignment
+from gridtwin.runtime.config import ClusterConfig, EstimationConfig
+from gridtwin.runtime.config_file import load_config, validate_config
+from tests.cluster.test_incarnations import fetch_version, require_command
+from tests.rollout.support import run_command, wait_until
+
+
+def create_cluster(hosts):
+    config = ClusterConfig(1, place_nodes(Layout(1, metadata="etcd"), hosts))
+    log, etcd = config.get_nodes("log"), config.get_nodes("etcd")
+    return config, [ReplicaGroup(0, log[:3], log[3:]), ReplicaGroup(None, etcd[:3], etcd[3:])]
+
+
+def test_an_added_host_gets_the_spares_that_are_lacking():
+    config, groups = create_cluster(["a", "b", "c"])
+    with pytest.raises(InvalidInputError, match="shard=0 has no running spare"):
+        require_successors(groups, "a", ["log-0-0"])
+    nodes = plan_added_nodes(config, groups, Host("d"), 7400, {"worker": 1})
+    assert [node.name for node in nodes] == ["spare-0-r1", "etcd-spare-r1", "worker-0-r1"]
+    validate_config(replace(config, nodes=(*config.nodes, *nodes)))
+    with pytest.raises(InvalidInputError, match="would get no node"):
+        plan_added_nodes(*create_cluster(["a", "b", "c", "d"]), Host("e"), 7400, {})
+
+
+def test_the_remaining_nodes_are_a_valid_cluster_also_while_two_members_share_a_domain():
+    config, groups = create_cluster([f"host{index}@site{index % 3}" for index in range(6)])
+    for group in groups:
+        lost = group.members[0]
+        spare = next(node for node in group.spares if node.domain != lost.domain)
+        repaired = group._replace(members=[*group.members[1:], spare])
+        nodes = plan_remaining_nodes(config, [repaired], lost.host)
+        assert lost.host not in {node.host for node in nodes}
+        validate_config(
+            replace(
+                config,
+                nodes=(*(n for n in config.nodes if n.role != lost.role), *(n for n in nodes if n.role == lost.role)),
+            )
+        )
+
+
+def test_an_added_worker_has_no_home_areas_until_it_runs():
+    homes = HomeAssignment(["a", "b"], lambda count: [area * count // 6 for area in range(6)])
+    homes.set_names(["a", "b", "c"])
+    assert homes.place_areas(["a", "b"]) == [0, 0, 0, 1, 1, 1]
+    assert homes.place_areas(["a", "b", "c"]) == [0, 0, 1, 1, 2, 2]
+    assert homes.place_areas(["a", "b"]) == [0, 0, 1, 1, 1, 1]
+    homes.set_names(["b", "c"])
+    assert homes.place_areas(["b", "c"]) == [0, 0, 0, 1, 1, 1]
+
+
+async def test_a_host_is_replaced_without_a_restart_of_another(small_system, tmp_path):
+    layout = Layout(1, worker_count=1, sequencer_count=1, api_count=1, history_count=0, whatif_count=0)
+    hosts, port = ["127.0.0.1", "127.0.0.2", "127.0.0.3"], allocate_ports(24)
+    options = {"hosts": hosts, "base_port": port, "estimation": EstimationConfig(version_interval_ms=200.0)}
+    path = initialize_cluster(tmp_path / "grid", small_system, layout, **options)
+    old_host = load_config(path).get_node("worker-0").host
+
+    async def get_statuses():
+        return {item.name: item.process for item in await fetch_statuses(load_config(path))}
+
+    async def wait_for_health():
+        async def is_healthy():
+            return (await run_command("cluster", "status", path))[0] == 0
+
+        await wait_until(is_healthy)
+
+    with contextlib.ExitStack() as stack:
+        supervisors = {}
+        for host in hosts:  # Each has its own copy of cluster.toml, which never changes.
+            await require_command("cluster", "export-host", path, host, "--output", tmp_path / host)
+            (tmp_path / host / "data").symlink_to(tmp_path / "grid" / "data")
+            supervisors[host] = stack.enter_context(Supervisor(tmp_path / host, host))
+        await wait_for_health()
+        before = await get_statuses()
+        status, output = await run_command("cluster", "remove-host", path, old_host)
+        assert (status, "last nodes of the roles ['worker']" in output) == (1, True), output
+        await require_command(
+            "cluster", "add-host", path, "127.0.0.4", "--like", old_host, "--output", tmp_path / "new"
+        )
+        await asyncio.to_thread(stack.enter_context(Supervisor(tmp_path / "new", "127.0.0.4")).wait_until_ready)
+        await require_command("cluster", "remove-host", path, old_host)
+        await wait_for_health()
+        after = await get_statuses()
+        assert sorted(after.keys() - before.keys()) == ["spare-0-r1", "worker-0-r1"]
+        assert all(after[name].instance_id == before[name].instance_id for name in after.keys() & before.keys())
+        version = await fetch_version(path)
+        for supervisor in (item for host, item in supervisors.items() if host != old_host):
+            for node in supervisor.nodes:
+                supervisor.restart_node(node.name)
+        await wait_for_health()
+        assert await fetch_version(path) > version
+        assert "node_removed" in supervisors[old_host].get_log_path("worker-0").read_text()
