@@ -13,5 +13,4 @@ In the same case, the first query took 16.9 s and the next 0.2 s.
 
 **Cost.** After a scan that is merely slow, the shard's queries can use a replica with colder caches for that time.
 
-**Remains.** The first scan waits 15 s. A hung child of a log or API node is still replaced only after 120 s, since it looks like one that waits for a slow archive or has a large job.
-With only one API node, the alarm list is marked stale meanwhile. No shorter timeout was tried; `tests/known_bugs/test_storage_limits.py` has the case.
+**Closed in 0.5.0** by [the job runner](../job-runner.md), which replaces a hung child after 3 s.

@@ -11,3 +11,5 @@
 - **Test:** `tests/archive/test_restored_gateways.py` and `tests/ingest/test_restored_tables.py`.
 - **Cost:** While the tables differ, the client copies each batch twice. A client of 0.3.0, and a gateway that was added after the backup, are still refused until
   the change is repeated. With `flush_interval_s=None`, the application encodes wire indices, so added sensors need the original order.
+- **A limit since 0.5.0:** The restored model has no area, shard or sensors for a later gateway, so the cluster could only acknowledge readings that it cannot store under any meaning.
+  The gateway spools instead. `test_a_gateway_that_was_added_after_the_backup_is_refused_until_the_change_is_repeated` asserts that.

@@ -13,6 +13,6 @@ So was adoption without the keyframe, because the rejected sensors are in the st
 **Cost.** None while the log answers.
 
 **Remains.** If no API node has the part and its keyframe, as when all have restarted too, the areas wait for the shard:
-`tests/known_bugs/test_core.py`.
+`test_areas_whose_checkpoints_no_running_node_has_are_stale_until_their_shard_returns`. That needs five failures at once, and is a limit in the manual.
 No running process then has the checkpoint, so only a further copy could help. One on each
 neighbouring worker would add two transfers of every part; it was not built.

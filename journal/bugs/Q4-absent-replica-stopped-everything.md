@@ -24,4 +24,4 @@ reuses numbers, and drops versions and confirmed commands. These were considered
 - Skipping numbers by the clock avoids the reuse, but hides the rollback, and loses the versions within it.
 
 With more domains a quorum of reservations could work. Past states and alarms wait too, because they read the store. The
-administrator's way on is to start the node, with an empty directory if need be. `tests/known_bugs/test_core.py` has the case.
+administrator's way on is to start the node, with an empty directory if need be. No rule decides it, so it is a limit in the manual, and `test_a_cold_start_without_one_replica_serves_stored_versions_and_intact_shards` asserts the refusal and the way on.

@@ -3,17 +3,20 @@
 import asyncio
 import shutil
 
+import pytest
+
 from gridtwin.client.gateway import GatewayClient
 from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.initialization import get_profile_path, initialize_cluster
 from gridtwin.cluster.layout import Layout
 from gridtwin.cluster.supervisor import Supervisor
+from gridtwin.errors import GridtwinError
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.times import get_system_time_us
 from gridtwin.runtime.config import EstimationConfig
 from gridtwin.runtime.profile import load_gateway_profiles
 from gridtwin.verification.model_edits import EditedModel
-from tests.polling import TIMEOUT_S
+from tests.polling import TIMEOUT_S, retry_while_unavailable
 from tests.rollout.support import run_command, save_model, wait_until
 
 LAYOUT = Layout(1, 0, worker_count=1, sequencer_count=1, api_count=1, history_count=0, whatif_count=0)
@@ -70,5 +73,40 @@ async def test_a_gateway_with_a_later_sensor_table_delivers_its_readings(small_s
             await gateway.drain(TIMEOUT_S)
             assert [await read_values(name) for name in ("added", "other")] == [[1.25], [1.5]]
             assert gaps[-1] > changed_at_us
+    finally:
+        await gateway.close()
+
+
+async def test_a_gateway_that_was_added_after_the_backup_is_refused_until_the_change_is_repeated(
+    small_system, tmp_path
+):
+    """M6. It loses nothing meanwhile."""
+    estimation = EstimationConfig(version_interval_ms=200.0)
+    config_path = initialize_cluster(tmp_path / "cluster", small_system, LAYOUT, estimation=estimation)
+    model = EditedModel(small_system.grid, small_system.sensors)
+    model = model.add_sensor("v-added", "added", SensorKind.VOLTAGE_PU, small_system.grid.buses.id[0], 0.01)
+    change, start_us = (
+        ("model", "apply", config_path, "--model", save_model(model, tmp_path / "model")),
+        get_system_time_us(),
+    )
+    with Supervisor(config_path) as supervisor:
+        await asyncio.to_thread(supervisor.wait_until_ready)
+        await require_command("backup", config_path, tmp_path / "backup")
+        await require_command(*change)
+        profile = load_gateway_profiles(get_profile_path(config_path, "gateways"))["added"]
+        gateway = await GatewayClient.from_profile("added", profile, spool_directory=tmp_path / "spool").__aenter__()
+    try:
+        gateway.report("v-added", 1.25)
+        shutil.rmtree(config_path.parent)
+        await require_command("restore", tmp_path / "backup", config_path.parent)
+        with Supervisor(config_path) as supervisor:
+            await asyncio.to_thread(supervisor.wait_until_ready)
+            with pytest.raises(GridtwinError):
+                await gateway.drain(3.0)
+            await require_command(*change)
+            await retry_while_unavailable(gateway.drain, TIMEOUT_S)
+            async with OperatorClient(get_profile_path(config_path, "viewer"), timeout_s=TIMEOUT_S) as client:
+                readings = await client.read_readings(start_us, get_system_time_us(), sensor_id="v-added")
+            assert readings["value"].tolist() == [1.25]
     finally:
         await gateway.close()

@@ -62,7 +62,18 @@ async def test_a_worker_fails_over_while_the_result_shard_is_down(cluster):
     assert await has_current_areas(cluster, version + 20)
 
 
+async def test_areas_whose_checkpoints_no_running_node_has_are_stale_until_their_shard_returns(cluster):
+    """Q2. Without its checkpoint, an area would have forgotten which sensors it has rejected."""
+    version = await wait_for_current_version(cluster)
+    cluster.processes.stop(["worker-0", "api-0", *RESULT_SHARD_NAMES], signal.SIGKILL)
+    cluster.processes.start(["api-0"])
+    assert not await has_current_areas(cluster, version + 20, 10.0)
+    cluster.processes.start(RESULT_SHARD_NAMES)
+    assert await has_current_areas(cluster, version + 20)
+
+
 async def test_a_cold_start_without_one_replica_serves_stored_versions_and_intact_shards(cluster, small_system):
+    """Q4. Only the absent replica could tell a power loss from an old disk image, so no version follows without it."""
     time_us, gateway_id = get_system_time_us(), small_system.sensors.gateway_id[0].decode()
     version = await send_readings(cluster, small_system, np.zeros(1, int), np.array([time_us]), np.ones(1))
 
@@ -83,3 +94,5 @@ async def test_a_cold_start_without_one_replica_serves_stored_versions_and_intac
     with pytest.raises(UnavailableError, match="log-1-2 did not answer"):
         async with connect(cluster, 5.0) as client:
             await client.get_status()
+    cluster.wipe_node("log-1-2")
+    assert await has_current_areas(cluster, version + 5)

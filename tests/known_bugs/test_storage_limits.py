@@ -1,7 +1,6 @@
 """Open bugs of storage, recovery and keys. Each is in docs/known-issues.md."""
 
 import asyncio
-import shutil
 from pathlib import Path
 
 import pytest
@@ -9,7 +8,6 @@ import pytest
 from gridtwin.client.gateway import GatewayClient
 from gridtwin.cluster.initialization import get_profile_path, initialize_cluster
 from gridtwin.cluster.supervisor import Supervisor
-from gridtwin.errors import GridtwinError
 from gridtwin.log import archiver
 from gridtwin.log.archiver import RetentionState
 from gridtwin.log.blobs import PutBlob
@@ -18,14 +16,12 @@ from gridtwin.model.sensors import SensorKind
 from gridtwin.model.times import get_system_time_us, parse_time
 from gridtwin.runtime.config import EstimationConfig
 from gridtwin.runtime.profile import load_gateway_profiles
-from gridtwin.verification.model_edits import EditedModel
 from tests.archive.support import NAMES, archive_all
 from tests.archive.test_archive import create_cluster
 from tests.archive.test_restored_gateways import LAYOUT
 from tests.cluster.test_clock_correction import DAY_S, get_status, restart_cluster, wait_for_clock_offset
 from tests.log.harness import wait_until
 from tests.polling import TIMEOUT_S
-from tests.rollout.support import run_command, save_model
 
 ESTIMATION = EstimationConfig(version_interval_ms=200.0)
 
@@ -47,43 +43,6 @@ async def test_retention_deletes_the_other_entries_of_an_archived_segment(tmp_pa
         await asyncio.sleep(2)
         paths = [path for path in Path(tmp_path / "archive").rglob("*") if path.is_file()]
         assert not any(b"expired blob" in path.read_bytes() for path in paths)
-
-
-@pytest.fixture(scope="module")
-def restored_cluster(small_system, tmp_path_factory):
-    """After its backup, the viewer was revoked and a gateway was added. Yields the profiles of both."""
-    directory = tmp_path_factory.mktemp("restored")
-    config_path = initialize_cluster(directory / "cluster", small_system, LAYOUT, estimation=ESTIMATION)
-    model = EditedModel(small_system.grid, small_system.sensors)
-    model = model.add_sensor("v-added", "added", SensorKind.VOLTAGE_PU, small_system.grid.buses.id[0], 0.01)
-
-    def require_command(*arguments):
-        status, output = asyncio.run(run_command(*arguments))
-        if status:
-            raise RuntimeError(output)
-
-    with Supervisor(config_path) as supervisor:
-        supervisor.wait_until_ready()
-        require_command("backup", config_path, directory / "backup")
-        require_command("model", "apply", config_path, "--model", save_model(model, directory / "model"))
-        require_command("credentials", "revoke", config_path, "viewer")
-    profile = load_gateway_profiles(get_profile_path(config_path, "gateways"))["added"]
-    shutil.rmtree(config_path.parent)
-    require_command("restore", directory / "backup", config_path.parent)
-    with Supervisor(config_path) as supervisor:
-        supervisor.wait_until_ready()
-        yield get_profile_path(config_path, "viewer"), profile
-
-
-@mark_open_bug("M6: a restored cluster refuses a gateway that was added after its backup")
-async def test_a_later_gateway_connects_after_a_restore(restored_cluster):
-    refusal = None
-    try:
-        async with asyncio.timeout(5), GatewayClient.from_profile("added", restored_cluster[1], spool_directory=None):
-            pass
-    except (GridtwinError, TimeoutError) as error:
-        refusal = error
-    assert refusal is None
 
 
 @mark_open_bug("C6: good readings from the wrong time keep the as-of time from going back", strict=False)

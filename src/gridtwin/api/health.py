@@ -24,7 +24,7 @@ PART_TIMEOUT_S = 2.0
 PART_HEDGE_DELAY_S = 0.1
 NO_QUORUM_PROBLEM = (
     "its server is in no quorum; start or restart the members. If two have lost their disks or have old copies, "
-    "stop all three, empty their data directories, start them, and run `gridtwin metadata restore`"
+    "stop all etcd nodes, empty their data directories, start them, and run `gridtwin metadata restore`"
 )
 
 

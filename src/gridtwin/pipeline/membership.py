@@ -59,6 +59,9 @@ class WorkerMonitor:
         self._names = list(names)
         self._workers |= {name: _Worker() for name in names if name not in self._workers}
 
+    def are_listed(self, names: Collection[str]) -> bool:
+        return set(names).issubset(self._names)
+
     def record_silence(self, silence_s: float, now_s: float) -> None:
         """Adapt `suspicion_timeout_s` to the time between two heartbeats of one node, unless that was a failure."""
         if silence_s >= self.max_timeout_s:
