@@ -358,3 +358,13 @@ def test_an_alarm_does_not_follow_its_sensor_to_another_breaker(grid):
     ]
     grid.tracker = ConditionTracker(grid.system, elements, changed)
     assert grid.advance(20) == []
+
+
+@pytest.mark.parametrize(("silence_s", "expected_kinds"), [(2, []), (8, ["silent_gateway"])])
+def test_a_pause_of_the_cluster_is_no_silence_of_its_gateways(grid, silence_s, expected_kinds):
+    """U212."""
+    healthy_areas, grid.areas = grid.areas, [AreaTelemetry(True, (0,)), *grid.areas[1:]]
+    grid.time_us += 15_000_000
+    changed = grid.advance(silence_s)
+    grid.areas = healthy_areas
+    assert [item.kind for item in changed + grid.advance(1)] == expected_kinds

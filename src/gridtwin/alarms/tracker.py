@@ -24,6 +24,7 @@ from gridtwin.model.times import format_time
 from gridtwin.protocol.alarms import EARLIER_KEY_SUFFIX, AlarmKind, AlarmValue, Condition
 
 REMOVED_ELEMENT_ID = -1
+RECONNECTION_TIME_US = MAX_READING_AGE_US + MAX_SAMPLE_INTERVAL_US
 
 
 class _KindTracker:
@@ -161,7 +162,7 @@ class ConditionTracker:
         self._version = 0
         self._injection_remaining_us = np.zeros(len(elements["bus"].keys), np.int64)
         self._move_remaining_us = np.zeros(len(elements["gateway"].keys), np.int64)
-        """Versions call a gateway silent from its move to another area until its first report there."""
+        """Versions call a gateway silent from its move to another area, or an outage, until its first report."""
 
     def inherit_timers(self, previous: "ConditionTracker") -> None:
         """Continue the samples of `previous`, which may serve another model."""
@@ -174,7 +175,7 @@ class ConditionTracker:
         self._injection_remaining_us[rows] = previous._injection_remaining_us[previous_rows]
         rows, previous_rows = matches["gateway"]
         is_unmoved = self.elements["gateway"].areas[rows] == previous.elements["gateway"].areas[previous_rows]
-        self._move_remaining_us[:] = MAX_READING_AGE_US + MAX_SAMPLE_INTERVAL_US
+        self._move_remaining_us[:] = RECONNECTION_TIME_US
         self._move_remaining_us[rows[is_unmoved]] = previous._move_remaining_us[previous_rows[is_unmoved]]
         self._causes.inherit_operations(previous._causes, matches["branch"], matches["breaker"])
 
@@ -190,6 +191,8 @@ class ConditionTracker:
         self._causes.record_operations(state, as_of_us)
         advance_injection_timers(self._injection_remaining_us, state, self.system.grid.base_mva, covered_us)
         self._move_remaining_us -= MAX_SAMPLE_INTERVAL_US if interval_us is None else interval_us
+        if elapsed_us > MAX_READING_AGE_US:  # The cluster may have been down, and the gateways unable to report.
+            self._move_remaining_us[:] = RECONNECTION_TIME_US
         findings = apply_rules(self.system, state, areas, self._injection_remaining_us > 0, self._move_remaining_us > 0)
         for kind, tracker in self._kinds.items():
             advance_timers(tracker.timers, findings[kind], version, as_of_us, interval_us, is_consecutive)

@@ -178,7 +178,7 @@ class OperatorTransport:
         retry_at_s = dict.fromkeys(order, 0.0)  # The nodes without a request in flight.
         attempts: dict[asyncio.Task[Response], int] = {}
         probe: asyncio.Task[None] | None = None  # Ends when the node of the newest attempt is not ready.
-        last_failure = "no response"
+        failures: dict[str, str] = {}  # The last of each node.
         refusing_indices: set[int] = set()
         refusal: AuthenticationError | None = None  # From a node that may be another cluster's.
         resend_delay_s = BALANCED_RESEND_DELAY_S
@@ -215,7 +215,7 @@ class OperatorTransport:
                         try:
                             response = attempt.result()
                         except UnavailableError as error:
-                            last_failure = f"{self.urls[index]}: {error}"
+                            failures[self.urls[index]] = str(error)
                             retry_at_s[index] = loop.time() + max(error.retry_after_s, RETRY_DELAY_S)
                         except AuthenticationError as error:
                             if str(error) != UNKNOWN_ISSUER_MESSAGE:
@@ -233,7 +233,8 @@ class OperatorTransport:
         except TimeoutError:
             if refusal is not None and not self.is_credential_known:
                 raise refusal from None
-            raise UnavailableError(f"{method} {path} failed for timeout_s={self.timeout_s}: {last_failure}") from None
+            causes = "; ".join(f"{url}: {error}" for url, error in failures.items()) or "no response"
+            raise UnavailableError(f"{method} {path} failed for timeout_s={self.timeout_s}: {causes}") from None
         finally:
             for task in (*attempts, probe):
                 # Retrieving the exception of a finished attempt keeps asyncio from logging it.
