@@ -10,13 +10,13 @@ from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.initialization import get_profile_path, initialize_cluster
 from gridtwin.cluster.layout import Layout
 from gridtwin.cluster.supervisor import Supervisor
-from gridtwin.errors import GridtwinError
+from gridtwin.errors import NotFoundError
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.times import get_system_time_us
 from gridtwin.runtime.config import EstimationConfig
 from gridtwin.runtime.profile import load_gateway_profiles
 from gridtwin.verification.model_edits import EditedModel
-from tests.polling import TIMEOUT_S, retry_while_unavailable
+from tests.polling import TIMEOUT_S
 from tests.rollout.support import run_command, save_model, wait_until
 
 LAYOUT = Layout(1, 0, worker_count=1, sequencer_count=1, api_count=1, history_count=0, whatif_count=0)
@@ -101,10 +101,11 @@ async def test_a_gateway_that_was_added_after_the_backup_is_refused_until_the_ch
         await require_command("restore", tmp_path / "backup", config_path.parent)
         with Supervisor(config_path) as supervisor:
             await asyncio.to_thread(supervisor.wait_until_ready)
-            with pytest.raises(GridtwinError):
-                await gateway.drain(3.0)
+            with pytest.raises(NotFoundError, match="not in the model"):
+                await gateway.drain(TIMEOUT_S)
             await require_command(*change)
-            await retry_while_unavailable(gateway.drain, TIMEOUT_S)
+            await wait_until(lambda: asyncio.sleep(0, gateway.is_connected))
+            await gateway.drain(TIMEOUT_S)
             async with OperatorClient(get_profile_path(config_path, "viewer"), timeout_s=TIMEOUT_S) as client:
                 readings = await client.read_readings(start_us, get_system_time_us(), sensor_id="v-added")
             assert readings["value"].tolist() == [1.25]

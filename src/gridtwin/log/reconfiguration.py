@@ -60,7 +60,12 @@ def rank_spares(
     shard = membership.shard
     spares = sorted(
         (record for record in records if record.shard in (None, shard) and not record.is_drain_requested),
-        key=lambda item: (item.shard is None, item.node.spare_for != shard, item.node.spare_for is not None),
+        key=lambda item: (
+            item.shard is None,
+            item.node.spare_for != shard,
+            item.node.spare_for is not None,
+            item.node.name,
+        ),
     )
     by_node = {record.node: record for record in spares}
     return [

@@ -1,0 +1,75 @@
+# Repair without a person, and changing the hosts
+
+The manual is [docs/administrators.md](../docs/administrators.md#spares-and-automatic-repair). The rules are in `runtime/spares.py`, `log/reconfiguration.py` and `metadata/etcd_reconfiguration.py`.
+
+## The problem
+
+The log could replace a replica, but in 0.4.0 that rarely happened. `init` created no spare below 29 hosts, a spare could not join in a surviving site, and nothing replaced an etcd member.
+A shard with two members stops serving reads at the next restart of either, so one lost machine at night was one restart away from an outage. Adding any node meant editing a file on every machine, and restarts.
+
+## Spares
+
+| Option, for 7 shards on 3 sites of 3 hosts | Spares | Why not, or why |
+|---|---|---|
+| A pool just large enough for one site | 11 | Shards claim spares independently, and a spare on a survivor's host is useless to that shard. One shard can take the only spare that another could use. |
+| A pool that suffices in any order of claims | 16 | A lost host's replicas can still land in the wrong site |
+| Two for each shard | 14 | The same: one host in three has no spare in its own site |
+| **One for each shard and site; one in all if a fourth domain exists** | 21 | Chosen. Every loss of a host or a site has its own spare, which a test checks for each placement. |
+| A spare process that serves several shards | 9 | A log node is one replica throughout the code, and one core |
+
+The counts are calculated. A spare is meant for one shard, but another shard takes it if it has none as well placed. A cluster of up to three hosts gets none, since none could help.
+
+**Two members in one site** is a real trade. With two members left, every acknowledgement is in both sites; with a third beside one of them, an acknowledgement can be in one site only, and that site's loss would take it.
+In return the shard survives a restart. A restart is far more frequent than the loss of a second site, so the repair goes ahead, an alert says so, and the member moves back by itself. Requiring two sites for
+each acknowledgement would remove the risk, and also the gain whenever the single member restarts.
+
+The plan had a second, longer timeout before a spare may join in a surviving site. The move back made it needless: a hasty choice is corrected within a minute of a better spare's start.
+
+Spares were asked in turn, with a timeout of 1 s each. After a site's loss, all well placed ones are silent, so they are now asked together.
+
+## etcd
+
+An etcd spare is a node that runs no server. Clients list its address, are refused at once, and ask the next.
+
+- **Who acts.** Only the node beside etcd's leader. Spares that add themselves would race, since etcd has no compare-and-swap on its member list. Every step is etcd's own membership change, so it needs a quorum,
+  and a cut-off site can change nothing. Every member counts the others' absence, and only while it is in a quorum itself, so neither an election nor an outage of the whole cluster resets or fakes the timer.
+- **Remove, then add.** etcd's guide to runtime reconfiguration prescribes that order for a failed member.
+- **No learner.** A learner keeps a new member out of the quorum until it has caught up, which matters when an addition raises the quorum. From two members to three it stays at two, so a spare that never starts costs nothing, and is
+  replaced in its turn. A learner answers no linearizable read, so it would also be one more state for every client. The price is in a planned move: the store has two members for the 40 to 50 ms between the two steps, and until the successor has started.
+  Adding a learner first would close that window.
+- **A leader that must leave** transfers its leadership, and its successor removes it.
+- **A removed member** that returns asks a quorum, sets its disk aside, and is a spare.
+- **A second store.** Two spares that had become members could be a quorum beside a store that three wiped initial members begin. So a store begins only if at most one spare is silent, and none is a member.
+- **An idle spare knows no revisions,** and refuses the question whether a disk is old. Its answer of 0 would have passed any disk.
+
+## The list of nodes
+
+It travels in the signed registry, which every node already polls, passes on, and keeps on its disk, and which survives the loss of the metadata store. A key in the store would have needed all of that again, and any host could have forged it.
+`nodes_revision` orders it against `cluster.toml`. At the same revision the file holds, so the edits by hand that 0.4.0 documents keep working.
+
+A rolling restart after each change would have needed no code in the roles. But it takes a minute or more for each host, and disconnects every client. Most code looked nodes up when it used them; eleven places had cached a list.
+
+An added worker has no home areas until it first runs. Otherwise its share would fall to one neighbour for as long as the machine takes to install. Names of added nodes end with the revision, because the store's record of a drained log node must never meet a new node of that name.
+
+## Results
+
+`python -m experiments.host_loss` runs nine machines as network namespaces, each from its own export, with TLS, default timeouts, 2 shards, 3 workers and 23 or 29 nodes on 4 shared cores. A lost machine sends no packet.
+20 gateways send about 3,000 readings a second, while clients subscribe, and ask for past states and what-ifs. Afterwards every acknowledged reading, and sampled versions and answers, are read back.
+
+| Schedule | Three serving members everywhere after | Longest gap between complete versions (200 ms apart) | Violations |
+|---|---|---|---|
+| A site is destroyed | 69 s | 0.63 s | 0 |
+| then its hosts return empty, and the members move back | 62 s | **21 s** | 0 of 501,943 readings missing |
+| A site is cut off, and keeps running | 71 s | 0.30 s; the site changed nothing | 0 |
+| then it is reconnected, and the members move back | 36 s | 1.42 s | 0 of 379,200 |
+
+In the gap of 21 s, etcd answered nobody, and the gateways' own process noticed a pause too. It began 4 s after an etcd member had moved, on a machine that other work overloaded.
+
+## What remains
+
+- **Nothing was run at full size.** A spare is a member within seconds, but copies its shard's history at the pace of the disk budget. An added worker's first attempt builds the structures of areas that moved, unless idle time has sufficed.
+- A survivor that restarts in the 60 s before the repair stops its shard's reads until the lost member returns or a person gives it up ([Q4](bugs/Q4-absent-replica-stopped-everything.md)).
+- Workers, sequencers and API nodes have standbys, but no spares: after a loss, a role can be left with one node.
+- A repair uses up its spare. Only a returning or an added host supplies another.
+- `cluster status` and `cluster targets` read the directory's file, so in a host's old export they lack added nodes.
+- Shards cannot be added, and two sites are still refused.
