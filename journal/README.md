@@ -42,6 +42,8 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [result-shard](result-shard.md) | Storing versions apart from readings |
 | [confirmations](confirmations.md) | Logging manifests and audit records before they are confirmed |
 | [metadata-store](metadata-store.md) | Hedged requests to etcd, and the embedded store |
+| [metadata-load](metadata-load.md) | Why etcd took 1.4 cores, the relay for polls, and what a commit waits for |
+| [priorities](priorities.md) | Why niceness does not protect the live path, and what does |
 | [damaged-metadata](damaged-metadata.md) | Detecting and healing a corrupt etcd member |
 | [failover](failover.md) | Resuming within 1 s after one node fails |
 | [machine-failover](machine-failover.md) | The loss of a whole machine, and an hour's soak test |
@@ -97,6 +99,7 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [bitemporal-history](bitemporal-history.md) | Building frames for a past time. Its estimate of the whole grid is **replaced** by past-states. |
 | [past-states](past-states.md) | Revising a published version |
 | [what-if](what-if.md) | Base case, unknown inputs and solver |
+| [what-if-speed](what-if-speed.md) | Hints for variants, a regional solver that lost, and why long cascades miss 3 s |
 | [unit-statuses](unit-statuses.md) | One status for each generator in a what-if |
 | [alarms](alarms.md) | One durable list. Its rule for recurrences is **amended** by unacknowledged-alarms. |
 | [unacknowledged-alarms](unacknowledged-alarms.md) | No alarm closes unseen; gaps in the evaluation |

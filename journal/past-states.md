@@ -143,3 +143,14 @@ for a query, a third is the table and a sixth waits for the disk.
 A brief late step that no version had seen ranks last among the candidates. Beyond the budget, the base's value stayed `observed`
 against its own reading. Withholding only that value and the inferred ones at its bus left flows further away false. The base's
 analog values within three branches are now withheld. In seven past states of a storm replay (seed 8), that changed the unknown share by less than 0.0001.
+
+## Where a query's time goes
+
+On one shard with the storm's load and a query a second, the scanner takes 0.43 cores: 0.21 for the queries, 0.14 for summaries and 0.05 for the breaker index, which decodes each entry
+a second time. At 38,000 buses a history node needs about 0.8 s for a state on a busy machine: 0.3 to estimate some 40 areas (0.12 of it to build them), 0.23 to decode five versions, 0.2 for the
+comparisons and 0.07 to encode. No line has over 8%.
+
+A block's summary took 0.3 s and could not be interrupted, and after each scan the summaries got as much time as it had taken. A state's second scan therefore usually waited for them.
+A scan now interrupts a summary within one entry, four times in a row at most.
+
+Not built: handing the summary's decoded breaker reports to the index (0.2 cores in the storm), and decoding the four surrounding versions only in the areas that need them.

@@ -71,3 +71,24 @@ does not track; the copy is cheaper than the view. The server's share was one su
 which had not frozen its heap as a node does.
 
 The exports' remaining effect was not separated: the measuring process also receives and joins the 70 MB responses.
+
+## Sending from the commit's notification
+
+A version used to pass through three tasks and one for each part, and then woke a task for each socket, which packed every area again and wrote twice. The client acknowledged
+before its consumer ran, and the node woke the sending task once more for each acknowledgement.
+
+The workers have pushed their parts by then, so the notification's handler now encodes each area once and writes one frame to each socket. Only a socket that must wait, for the head, a
+watermark or its person's CPU share, uses its task. `OperatorClient` acknowledges 60 ms later, which covers two versions at 20 a second, or at once if three are open.
+
+`experiments/measure_delivery.py`: one node, 45 clients in two processes, 372 kB a version; two alternating pairs on a busy machine.
+
+| | Last client, ms | Mean client, ms | CPU for each version, ms: node | Clients |
+|---|---|---|---|---|
+| Before | 8.0, 7.4 | 4.6, 4.2 | 10.4, 9.0 | 8.7, 7.9 |
+| After | 5.8, 5.4 | 5.0, 4.6 | 5.9, 5.4 | 6.7, 6.2 |
+
+The mean did not gain, probably because the three whole-grid clients are now served first. The roofline is the writes: 45 of 25 µs and 1.7 MB of copies, about 1.5 ms. The node takes 0.4 ms for the records
+and 42 µs for each small client. In the benchmark, 30 clients share a process and decode their steps in turn, which adds about 5 ms.
+
+Announcing a manifest before its commit would take the 0.4 ms off the path. Sending the update itself early, and a short commit message after it, would double the
+messages to save 1.5 ms for whole-grid clients. Neither was built.

@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from gridtwin.history import summaries
 from gridtwin.history.breaker_index import BreakerIndex
@@ -26,9 +26,14 @@ class Indexer:
         self._backlog_due_s = -math.inf
         self._next_indexes: dict[tuple[int, int], int | None] = {}
         """For each segment, its first entry that is not summarized; None once it is sealed and in both indexes."""
+        self._summary_steps: Iterator[None] = iter(())
+        """Of the block in progress, which the next pass continues."""
+        self.should_pause: Callable[[], bool] = lambda: False
+        """Whether a pass yields within a block, which takes 0.3 s in a storm."""
 
     def index_segments(self, now_us: int) -> Iterator[None]:
         """Make one pass, newest segment first, and yield after each step. The next pass continues an abandoned one."""
+        yield from self._finish_summary()
         view = self._view
         open_keys = {
             (segment.stream_id, segment.first_index)
@@ -52,13 +57,20 @@ class Indexer:
                     self._backlog_due_s = time.monotonic() + backlog_bytes / self.max_backlog_bytes_per_s
 
     def index_missed_blocks(self) -> Iterator[None]:
-        """Summarize the complete blocks that the latest scan had to read in full, and yield after each."""
+        """Summarize the complete blocks that the latest scan had to read in full, and yield after each step."""
+        yield from self._finish_summary()
         blocks, self._cache.missed_blocks = self._cache.missed_blocks, []
         open_segments = self._view.list_open_segments()
         for segment, block in blocks:
             if len(block) == summaries.BLOCK_ENTRY_COUNT or all(segment is not item for item in open_segments):
                 self._cache.evict_summaries()
-                self._cache.create_summary(segment, block)
+                self._summary_steps = self._cache.summarize_block(segment, block)
+                yield from self._finish_summary()
+                yield
+
+    def _finish_summary(self) -> Iterator[None]:
+        for _ in self._summary_steps:
+            if self.should_pause():
                 yield
 
     def _index_segment(self, segment: Segment, is_open: bool) -> Iterator[None]:
@@ -71,7 +83,8 @@ class Indexer:
             if is_open and len(block) < summaries.BLOCK_ENTRY_COUNT:
                 break
             self._next_indexes[key] = block.stop
-            self._cache.create_summary(segment, block)
+            self._summary_steps = self._cache.summarize_block(segment, block)
+            yield from self._finish_summary()
             yield
         if not is_open:
             self._next_indexes[key] = None
