@@ -43,7 +43,7 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [confirmations](confirmations.md) | Logging manifests and audit records before they are confirmed |
 | [metadata-store](metadata-store.md) | Hedged requests to etcd, and the embedded store |
 | [metadata-load](metadata-load.md) | Why etcd took 1.4 cores, the relay for polls, and what a commit waits for |
-| [priorities](priorities.md) | Why niceness does not protect the live path, and what does |
+| [priorities](priorities.md) | Niceness, and why the idle policy serves only compaction |
 | [damaged-metadata](damaged-metadata.md) | Detecting and healing a corrupt etcd member |
 | [failover](failover.md) | Resuming within 1 s after one node fails |
 | [machine-failover](machine-failover.md) | The loss of a whole machine, and an hour's soak test |

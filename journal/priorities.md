@@ -33,16 +33,17 @@ only `SCHED_IDLE` threads does count as idle. The price is that those threads go
 | Always idle | Right for compaction, for which nobody waits |
 | Idle if the host has more cores than log nodes and workers | Disables it on small machines, where it gains most |
 | The parent restarts a starved child at a higher priority | Seconds of imports, just when the CPU is short |
-| **Two threads; each call chooses by the last second's spare time** | Chosen. Time on niced threads counts as spare, so that this work does not disqualify itself. |
+| Two threads; each call chooses by the last second's spare time (`experiments/idle_thread.patch`) | Built, and **withdrawn** |
+| **Niceness 6 for all interactive work** | Chosen. Each thread keeps a fifth of a busy core. |
 
-A call that began on the idle thread stays there, so a saturation that starts later delays it until that ends. The idle thread can lose its core with the GIL,
-hence only processes without live work use it. What-ifs, history and rendering now share niceness 6 for the other case.
+The two threads passed every test, and then answered no history query or what-if in a storm whose host withheld 3 to 8 of 32 cores; one run violated P8 that way. I had counted time on niced threads
+as spare, so that the work would not disqualify itself. But on a full machine niced threads still get their share, which then looked spare and sent the next call back to the idle
+thread. And a call that starves cannot be moved. Counting only idle time would select the idle policy only when live threads find idle cores anyway.
+
+So interactive work costs the live path its cores when the machine is full, and the remedy is to need fewer. With `LimitNICE`, a parent could switch a starving child back
+at once; that is untried.
 
 ## The disk
 
 `ionice` is set too, but only BFQ and mq-deadline honour it, and mq-deadline only its classes. Most NVMe and virtual disks have no scheduler. Replay and scrubbing
 run inside the log nodes, and are paced by [their budget](disk-budget.md) instead.
-
-## Not measured
-
-The gain in a full storm by itself. With 32 cores a live thread usually finds an idle one, so it should be smaller than above.

@@ -19,3 +19,6 @@ versions is the suspected cause (Z39). At 7 requests a second, such a node grew 
 With its caches cut from 32 MiB and 4,096 jobs to 1 MiB and 128, it grew by 4 MiB over 975 jobs with model changes. A small leak is not excluded.
 The checker reported one violation, of P13, because it asked for a version that retention had deleted.
 It still makes every request, and now accepts status 410 only for data that may have expired (`tests/rollout/test_checker_retention.py`).
+
+**Memory from fault to fault.** On 9,000 buses, four rounds of a paused worker, a killed log node, a killed worker and a paused API node took 200 s. After the first round, no worker, log node,
+API node or sequencer grew by over 12 MiB, apart from the replica that fills its scanner's ring of 192 MiB. History nodes grew by 28 and 56 MiB, in a few jumps. Full size was not run.
