@@ -14,6 +14,7 @@ from gridtwin.estimation.compilation import (
     compile_allocating_helper,
     compile_entry,
     compile_helper,
+    compile_inline,
     widen_integer,
 )
 from gridtwin.estimation.measurements.facts import get_drift_variance
@@ -28,6 +29,7 @@ from gridtwin.estimation.parameters import (
     MAX_OUTLIERS_PER_PASS,
     MIN_CONSTRAINT_REDUNDANCY,
     MIN_OUTLIER_SCORE_RATIO,
+    MISFIT_SIGMAS,
     READMISSION_SIGMAS,
     REFRESH_US,
     RIVAL_SHARE,
@@ -36,12 +38,17 @@ from gridtwin.estimation.parameters import (
 from gridtwin.estimation.solver.sparse import multiply_covariance
 
 
+@compile_inline
+def _may_be_large(row: RecordArray) -> bool:
+    return not row["residual"] ** 2 * row["weight"] < SEARCH_SIGMAS**2 * (1 - row["weight"] * row["variance"])
+
+
 @compile_helper
 def _compute_score(tables: Tables, index: int) -> float:
     """Return a row's squared normalized residual if it is large, and 0 otherwise."""
     row = tables.rows[index]
     redundancy = 1 - row.weight * row.variance
-    if row.residual**2 * row.weight < SEARCH_SIGMAS**2 * redundancy:
+    if not _may_be_large(row):
         return 0.0
     if redundancy < (CRITICAL_REDUNDANCY if row.reading_weight > 0 else MIN_CONSTRAINT_REDUNDANCY):
         return 0.0
@@ -50,33 +57,47 @@ def _compute_score(tables: Tables, index: int) -> float:
     return float(score) if score > SEARCH_SIGMAS**2 else 0.0
 
 
+@compile_helper
+def _measure_misfit(tables: Tables) -> float:
+    square_sum = freedom = 0.0
+    for index in range(2 * tables.link_start):
+        row = tables.rows[index]
+        if row.weight != 0 and row.reading_weight > 0:
+            square = row.residual**2 * row.weight / (1 + row.weight * get_drift_variance(tables, index))
+            square_sum += min(square, SEARCH_SIGMAS**2)
+            freedom += max(1 - row.weight * (row.variance - tables.doubts[index].parameter_variance), 0.0)
+    return (square_sum - freedom) / math.sqrt(2 * freedom + 10)
+
+
 @compile_entry
 def score_rows(tables: Tables, scores: RecordArray) -> tuple[float, bool, float]:
     """Set the large normalized residuals of readings and zero injections in `scores`, and 0 elsewhere.
 
     Returns:
         The largest of a reading; whether that is an angle; and by how many of its sigmas the sum of
-        squares exceeds its degrees of freedom.
+        squares exceeds its degrees of freedom, or an upper bound of at most MISFIT_SIGMAS.
     """
     rows, largest, is_global = tables.rows, 0.0, False
     square_sum = freedom = 0.0
     for index in range(2 * tables.link_start):
         row = rows[index]
-        scores[index] = 0.0
-        if row.weight == 0:
+        scores[index], has_reading = 0.0, (row.weight != 0) & (row.reading_weight > 0)
+        square_sum += min(row.residual**2 * row.weight, SEARCH_SIGMAS**2) if has_reading else 0.0
+        freedom += max(1 - row.weight * row.variance, 0.0) if has_reading else 0.0
+        if not _may_be_large(row) or row.weight == 0:
             continue
         scores[index] = math.sqrt(_compute_score(tables, index))
-        if row.reading_weight > 0:
+        if has_reading:
             square = row.residual**2 * row.weight / (1 + row.weight * get_drift_variance(tables, index))
             if scores[index] == 0 and square > SEARCH_SIGMAS**2 and row.weight * row.variance > 1 - CRITICAL_REDUNDANCY:
                 # A reused variance can make a row look critical. No redundancy exceeds 1, so this is a lower bound.
                 scores[index] = math.sqrt(square)
-            square_sum += min(square, SEARCH_SIGMAS**2)
-            freedom += max(1 - row.weight * (row.variance - tables.doubts[index].parameter_variance), 0.0)
             if scores[index] > largest:
                 largest = scores[index]
                 is_global = index < 2 * tables.injection_start and index % 2 == 0
-    return largest, is_global, (square_sum - freedom) / math.sqrt(2 * freedom + 10)
+    # Drift and uncertain parameters only lower the misfit, and reading them takes longer than this loop.
+    max_misfit = (square_sum - freedom) / math.sqrt(2 * freedom + 10)
+    return largest, is_global, max_misfit if max_misfit <= MISFIT_SIGMAS else _measure_misfit(tables)
 
 
 @compile_helper

@@ -10,7 +10,7 @@ import math
 
 import numpy as np
 
-from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_inline
+from gridtwin.estimation.compilation import compile_entry, compile_inline
 from gridtwin.estimation.measurements.readings import AVERAGE_TIME_S, REPORTED_CHANGE_SIGMAS, is_determined
 from gridtwin.estimation.network.layout import Tables
 from gridtwin.estimation.network.physics import wrap_angle
@@ -50,22 +50,6 @@ def adopt_sigmas(tables: Tables, state: State, base_mva: float) -> None:
     tables.trends["previous"] = np.nan
 
 
-@compile_inline
-def _get_group(tables: Tables, index: int) -> tuple[int, int]:
-    """Return a row's quantity (0 to 5), and its index into the gains."""
-    group = 2 * (int(index >= 2 * tables.injection_start) + int(index >= 2 * tables.flow_start)) + index % 2
-    return group, 0 if group == 0 else (2 if group == 4 else 1)
-
-
-@compile_inline
-def _get_sensor_sigma(tables: Tables, index: int) -> float:
-    """Return the sigma of a row's sensor or, for a flow, the larger of both ends'; 0 without a sensor."""
-    sigma, offset = float(tables.history[index].sensor_sigma), index - 2 * tables.flow_start
-    return (
-        max(sigma, float(tables.history[2 * tables.flow_start + (offset ^ 2)].sensor_sigma)) if offset >= 0 else sigma
-    )
-
-
 @compile_entry
 def measure_misfit(tables: Tables) -> float:
     """Return the readings' sum of squares for each degree of freedom, less the most that chance would give."""
@@ -79,7 +63,50 @@ def measure_misfit(tables: Tables) -> float:
     return square_sum / freedom - 1 - MISFIT_MARGIN_SIGMAS * math.sqrt(2 / freedom)
 
 
-@compile_allocating
+@compile_inline
+def _update_trends(tables: Tables, indices: range, kind: int, gains: tuple[float, float, float, float]) -> float:
+    """Add the estimates of one quantity's rows, whose index into the gains is `kind`. Return their mean movement.
+
+    `gains` are the factor of a squared deviation, its decay, the rate of the volatility, and the factor for faults.
+    """
+    (interval_factor, decay, rate, fault_factor), age_s = gains, tables.reading_age_s[0]
+    limit_factor = 1.0 + SLOW_LIMIT_GAIN_PER_S * max(age_s - PROMPT_AGE_S, 0.0)
+    noise_share, max_ratio = tables.noise_share[0] + NOISE_MARGINS[kind], MAX_AREA_RATIOS[kind]
+    gain, recent_gain, ratio_sum = age_s * VOLATILITY_GAINS_PER_S[kind], age_s * DEVIATION_GAINS_PER_S[kind], 0.0
+    for index in indices:
+        row, trend, estimate = (
+            tables.rows[np.uint64(index)],
+            tables.trends[np.uint64(index)],
+            tables.estimates[np.uint64(index)],
+        )
+        variance, sigma, is_known = row.variance, np.float64(trend.sensor_sigma), is_determined(row)
+        change = estimate - trend.previous
+        trend.previous = estimate if is_known else math.nan
+        limit = limit_factor * (100 * variance if sigma == 0 else (REPORTED_CHANGE_SIGMAS * sigma) ** 2)
+        if kind == 0:
+            change, limit = wrap_angle(change) if math.isfinite(change) else change, MAX_ANGLE_CHANGE_RAD**2
+        deviation = trend.deviation + change if (change**2 <= limit) & is_known & (decay < 1) else 0.0
+        if trend.adopted_variance > 0:
+            if gain > 0:
+                trend.volatility = max(trend.adopted_variance / (1 + fault_factor) - variance, 0.0) / gain
+            trend.adopted_variance = 0.0
+        square, noise = interval_factor * deviation**2, noise_share * variance
+        trend.deviation = deviation * decay
+        trend.volatility += rate * (square - noise - trend.volatility)
+        trend.lag_variance = gain * max(trend.volatility, 0.0) + recent_gain * max(square - 4 * noise, 0.0)
+        ratio_sum += min(square / (variance + 1e-12), max_ratio)
+    return ratio_sum / max(len(indices), 1)
+
+
+@compile_inline
+def _widen_trends(tables: Tables, indices: range, area_gain: float, factor: float, min_sigma: float) -> None:
+    for index in indices:
+        variance, trend = tables.rows[np.uint64(index)].variance, tables.trends[np.uint64(index)]
+        lag_variance = factor * (variance + (trend.lag_variance + area_gain * variance)) - variance
+        trend.lag_variance = min(lag_variance, (MAX_LAG_SIGMAS * max(trend.sensor_sigma, min_sigma)) ** 2)
+
+
+@compile_entry
 def update_lag_variances(
     tables: Tables, interval_s: float, history_s: float, rejected_share: float, misfit: float, silence_s: float
 ) -> None:
@@ -89,49 +116,24 @@ def update_lag_variances(
     `rejected_share` is the share of the area's sensors that are listed as rejected, and `misfit` the recent mean of
     `measure_misfit`. `silence_s` is the time for which all of the area's gateways have been overdue.
     """
-    rows, trends, estimates = tables.rows, tables.trends, tables.estimates
     age_s = tables.reading_age_s[0]
     fault_factor = FAULT_VARIANCE_RATIO * min(rejected_share / SATURATING_REJECTED_SHARE, 1.0)
-    decay = math.exp(-interval_s / AVERAGE_TIME_S)
     rate = -math.expm1(-interval_s / VOLATILITY_TIME_S) / max(-math.expm1(-history_s / VOLATILITY_TIME_S), 1e-9)
     # A deviation accumulates whole intervals of change, so its square would grow with the version interval.
     spread = 2 * interval_s / AVERAGE_TIME_S
     interval_factor = -math.expm1(-spread) / spread * INTERVAL_GAIN if spread > 0 else INTERVAL_GAIN
-    ratio_sums, row_counts = np.zeros(6), np.zeros(6)
-    for index in range(2 * tables.current_start):
-        row, trend = rows[index], trends[index]
-        change = estimates[index] - trend.previous
-        trend.previous = estimates[index] if is_determined(row) else math.nan
-        sigma = _get_sensor_sigma(tables, index)
-        limit = max((REPORTED_CHANGE_SIGMAS * sigma) ** 2, 100 * row.variance if sigma == 0 else 0.0)
-        limit *= 1.0 + SLOW_LIMIT_GAIN_PER_S * max(age_s - PROMPT_AGE_S, 0.0)
-        group, kind = _get_group(tables, index)
-        noise_share = tables.noise_share[0] + NOISE_MARGINS[kind]
-        if kind == 0:
-            change, limit = wrap_angle(change) if math.isfinite(change) else change, MAX_ANGLE_CHANGE_RAD**2
-        deviation = trend.deviation + change if change**2 <= limit and is_determined(row) else 0.0
-        if interval_s == 0:
-            deviation = 0.0
-        gain = age_s * VOLATILITY_GAINS_PER_S[kind]
-        if trend.adopted_variance > 0 and gain > 0:
-            lag_variance = trend.adopted_variance / (1 + fault_factor) - row.variance
-            trend.volatility = max(lag_variance, 0.0) / gain
-        trend.adopted_variance, square = 0.0, interval_factor * deviation**2
-        trend.deviation = deviation * decay
-        trend.volatility += rate * (square - noise_share * row.variance - trend.volatility)
-        recent = max(square - 4 * noise_share * row.variance, 0.0)
-        trend.lag_variance = gain * max(trend.volatility, 0.0) + age_s * DEVIATION_GAINS_PER_S[kind] * recent
-        ratio_sums[group] += min(square / (row.variance + 1e-12), MAX_AREA_RATIOS[kind])
-        row_counts[group] += 1
-    # When an area's other values have just moved, a value that has not is probably behind.
-    area_ratios = np.maximum(ratio_sums / np.maximum(row_counts, 1.0) - tables.noise_share[0] - AREA_NOISE_MARGIN, 0.0)
-    for index in range(2 * tables.current_start):
-        variance, trend, (group, kind) = rows[index].variance, trends[index], _get_group(tables, index)
-        trend.lag_variance += age_s * AREA_GAINS_PER_S[kind] * area_ratios[group] * variance
+    gains = interval_factor, math.exp(-interval_s / AVERAGE_TIME_S), rate, fault_factor
+    starts = 0, tables.injection_start, tables.flow_start, tables.current_start
+    for group in range(6):  # Angles, magnitudes, P and Q injections, and P and Q flows.
+        indices, kind = (
+            range(2 * starts[group // 2] + group % 2, 2 * starts[group // 2 + 1], 2),
+            1 + (group == 4) if group else 0,
+        )
+        ratio = _update_trends(tables, indices, kind, gains)
+        # When an area's other values have just moved, a value that has not is probably behind.
+        area_gain = age_s * AREA_GAINS_PER_S[kind] * max(ratio - tables.noise_share[0] - AREA_NOISE_MARGIN, 0.0)
         factor = 1 + min(MISFIT_GAINS[group // 2] * max(misfit, 0.0), MAX_MISFIT_FACTOR)
         factor += SLOW_VARIANCE_GAIN_PER_S * max(age_s - PROMPT_AGE_S, 0.0) * (kind != 1 and history_s > 0)
         factor += SILENCE_GAIN_PER_S2 * silence_s**2
-        trend.lag_variance = factor * (1 + fault_factor) * (variance + trend.lag_variance) - variance
-        if kind != 0:
-            sigma = max(_get_sensor_sigma(tables, index), TYPICAL_VOLTAGE_SIGMA if group == 1 else tables.typical_sigma)
-            trend.lag_variance = min(trend.lag_variance, (MAX_LAG_SIGMAS * sigma) ** 2)
+        min_sigma = math.inf if group == 0 else TYPICAL_VOLTAGE_SIGMA if group == 1 else tables.typical_sigma
+        _widen_trends(tables, indices, area_gain, factor * (1 + fault_factor), min_sigma)

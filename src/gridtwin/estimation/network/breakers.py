@@ -89,7 +89,7 @@ def check_energization(first: int, second: int) -> int:
     return ALL_HYPOTHESES & ~BOTH_CLOSED if is_mixed else ALL_HYPOTHESES
 
 
-@compile_helper
+@compile_inline
 def select_hypotheses(ends: RecordArray, index: int, accepted: int) -> int:
     """Return the `accepted` hypotheses about branch `index` that agree with the reports; without one, all of them."""
     agreeing = ALL_HYPOTHESES
@@ -110,14 +110,14 @@ def is_unreported(ends: RecordArray, index: int) -> bool:
     return bool(ends[2 * index].report == UNREPORTED or ends[2 * index + 1].report == UNREPORTED)
 
 
-@compile_helper
+@compile_inline
 def has_two_sources(first: RecordArray, second: RecordArray) -> bool:
     """Return whether two gateways report the same position for the ends of a branch."""
     has_two_gateways = first["is_own"] != second["is_own"] or first["gateway"] != second["gateway"]
     return bool(has_two_gateways and first["report"] == second["report"])
 
 
-@compile_helper
+@compile_inline
 def get_measured_flow(tables: Tables, index: int) -> Flow:
     end, first_row = tables.ends[index], 2 * (tables.flow_start + index)
     p, q = tables.rows[first_row], tables.rows[first_row + 1]

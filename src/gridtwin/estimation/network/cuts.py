@@ -7,7 +7,7 @@ needs only one of them, and a branch without a report already serves, so no sear
 import numpy as np
 
 from gridtwin.arrays import ByteArray, RecordArray
-from gridtwin.estimation.compilation import compile_allocating, compile_helper, widen_integer
+from gridtwin.estimation.compilation import compile_allocating, compile_helper, compile_inline, widen_integer
 from gridtwin.estimation.measurements.readings import DEAD_VOLTAGE_PU, is_significant, is_usable
 from gridtwin.estimation.network.breakers import get_estimated_flow, is_refuted
 from gridtwin.estimation.network.layout import (
@@ -23,7 +23,7 @@ from gridtwin.estimation.network.layout import (
 )
 
 
-@compile_helper
+@compile_inline
 def _reads_dead(tables: Tables, index: int) -> bool:
     """An exact zero is no reading of a voltage."""
     row = tables.rows[2 * index + 1]
@@ -31,7 +31,7 @@ def _reads_dead(tables: Tables, index: int) -> bool:
     return bool(is_trusted and row.measured < DEAD_VOLTAGE_PU and row.measured != 0)
 
 
-@compile_helper
+@compile_inline
 def _has_lost_flow(ends: RecordArray, index: int) -> bool:
     return bool(ends[index].is_doubted and ends[index ^ 1].report != OPEN)
 

@@ -41,7 +41,7 @@ MIN_SOURCELESS_BUS_COUNT = 4
 NO_RANK = np.iinfo(np.int64).max
 
 
-@compile_helper
+@compile_inline
 def _find_root(parent: IndexArray, item: int) -> int:
     while parent[item] != item:
         parent[item] = parent[parent[item]]
@@ -49,7 +49,7 @@ def _find_root(parent: IndexArray, item: int) -> int:
     return item
 
 
-@compile_helper
+@compile_inline
 def _join_sets(parent: IndexArray, first: int, second: int) -> None:
     first, second = _find_root(parent, first), _find_root(parent, second)
     parent[max(first, second)] = min(first, second)
@@ -211,7 +211,7 @@ def repair_start(tables: Tables, is_flat: bool) -> None:
                         point[bus, 1] = min(max(magnitude, 0.9), 1.1)
 
 
-@compile_helper
+@compile_inline
 def _find_rotation(parent: IndexArray, offset: FloatArray, item: int) -> tuple[int, float]:
     rotation = 0.0
     while parent[item] != item:

@@ -274,6 +274,7 @@ TREND_DTYPE = np.dtype(
         ("volatility", "f4"),  # The moving average of the squared deviation, less the share of noise.
         ("lag_variance", "f4"),
         ("adopted_variance", "f4"),  # As published by the area's previous worker; 0 once it has been used.
+        ("sensor_sigma", "f4"),  # Of the row's sensor or, for a flow, the larger of both ends'; 0 without a sensor.
         ("baseline", "f4"),  # Of a reactive injection: its latest observed estimate, or else its first. 0 for none.
     ]
 )
@@ -460,7 +461,7 @@ class Structure(Struct):
     scales: FloatArray
     """For each variable, the largest gain entry that is cancelled in its pivot."""
     unit: FloatArray
-    """Scratch for one column."""
+    """Scratch, with a block for each variable."""
 
 
 StateTables: TypeAlias = tuple[RecordArray, RecordArray, RecordArray, RecordArray]

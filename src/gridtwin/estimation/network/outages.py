@@ -3,7 +3,7 @@
 import numpy as np
 
 from gridtwin.arrays import BoolArray, RecordArray
-from gridtwin.estimation.compilation import compile_allocating, compile_helper, widen_integer
+from gridtwin.estimation.compilation import compile_allocating, compile_helper, compile_inline, widen_integer
 from gridtwin.estimation.network.layout import LIVE, OPEN, Tables
 from gridtwin.model.frame import QuantityFlag
 from gridtwin.model.state import Label, Reason
@@ -12,23 +12,23 @@ _ZERO, _UNKNOWN = int(QuantityFlag.ZERO), int(Label.UNKNOWN)
 _NO_EVIDENCE, _REPORTED_DEAD = int(Reason.NO_EVIDENCE), int(Reason.REPORTED_DEAD)
 
 
-@compile_helper
+@compile_inline
 def is_exact_zero(tables: Tables, row_index: int) -> bool:
     fact = tables.facts[row_index]
     return bool(fact.is_present and fact.flags & _ZERO != 0)
 
 
-@compile_helper
+@compile_inline
 def is_reported_open(tables: Tables, end_index: int) -> bool:
     return OPEN in (tables.ends[end_index].report, tables.ends[end_index ^ 1].report)
 
 
-@compile_helper
+@compile_inline
 def has_zero_opening(tables: Tables, end_index: int) -> bool:
     """Return whether the branch of `end_index` is reported open, and one of its P readings is exactly 0."""
     first_row = 2 * (tables.flow_start + (end_index & ~1))
-    has_zero = is_exact_zero(tables, first_row) or is_exact_zero(tables, first_row + 2)
-    return has_zero and is_reported_open(tables, end_index)
+    is_open = is_reported_open(tables, end_index)
+    return is_open and (is_exact_zero(tables, first_row) or is_exact_zero(tables, first_row + 2))
 
 
 @compile_helper

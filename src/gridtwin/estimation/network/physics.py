@@ -7,12 +7,14 @@ import numpy as np
 
 from gridtwin.arrays import FloatArray
 from gridtwin.estimation.compilation import (
-    compile_allocating,
     compile_entry,
     compile_helper,
     compile_inline,
+    make_unsigned,
+    widen_integer,
 )
 from gridtwin.estimation.network.layout import MODE_FREE, MODE_SERIES, MODE_SHORT, MODE_SHUNT, Structure, Tables
+from gridtwin.estimation.solver.lanes import Lanes, load_lanes, pack_lanes, store_lanes, unpack_lanes
 
 MIN_MAGNITUDE_PU = 0.2
 MAX_MAGNITUDE_PU = 2.5
@@ -25,44 +27,54 @@ def wrap_angle(angle: float) -> float:
     return angle - 2 * math.pi * math.floor(angle / (2 * math.pi) + 0.5)
 
 
-@compile_allocating
-def evaluate_rows(tables: Tables, structure: Structure, is_linearizing: bool) -> None:
-    """Set `values` and the Jacobian at `point` or, unless `is_linearizing`, `estimates` at `estimate_point`.
+@compile_inline
+def _scale(value: complex, factor: float) -> complex:
+    """Numba would multiply by a complex `factor`."""
+    return complex(value.real * factor, value.imag * factor)
 
-    The point's flows that are not variables are updated too, so that they can become variables.
-    """
-    point = tables.point if is_linearizing else tables.estimate_point
-    values = tables.values if is_linearizing else tables.estimates
-    buses, ends, branches, incident = tables.buses, tables.ends, tables.branches, tables.incident_ends
-    start, jacobian = structure.entry_start, structure.jacobian
-    bus_count = len(buses)
-    phasors = np.empty(bus_count, np.complex128)
+
+@compile_inline
+def _pack_block(by_first: complex, by_second: complex) -> Lanes:
+    return pack_lanes(by_first.real, by_second.real, by_first.imag, by_second.imag)
+
+
+@compile_inline
+def _evaluate_flows(
+    tables: Tables, structure: Structure, point: FloatArray, values: FloatArray, is_linearizing: bool
+) -> None:
+    ends, start, jacobian, bus_count = tables.ends, structure.entry_start, structure.jacobian, len(tables.buses)
+    voltages = structure.unit  # The real and imaginary part, the magnitude and its inverse.
     for bus in range(bus_count):
         angle, magnitude = point[bus, 0], point[bus, 1]
-        phasors[bus] = complex(magnitude * math.cos(angle), magnitude * math.sin(angle))
+        store_lanes(
+            voltages,
+            bus,
+            pack_lanes(magnitude * math.cos(angle), magnitude * math.sin(angle), magnitude, 1 / magnitude),
+        )
         values[2 * bus], values[2 * bus + 1] = angle, magnitude
         if is_linearizing:
-            jacobian[bus, 0] = jacobian[bus, 3] = 1.0
+            store_lanes(jacobian, bus, pack_lanes(1.0, 0.0, 0.0, 1.0))
 
     for index in range(len(ends)):
-        end = ends[index]
-        magnitude = point[end.bus, 1]
+        end, slot = ends[index], np.uint64(bus_count + index)
+        near, far = voltages[make_unsigned(end.bus)], voltages[make_unsigned(end.far_bus)]
+        magnitude = near[2]
         # Derivatives of the complex flow by the own bus's angle and magnitude, and by the second variable's pair.
         flow = by_angle = by_magnitude = by_first = by_second = 0j
         if end.mode == MODE_SERIES:
-            transfer = end.mutual_term * phasors[end.bus] * phasors[end.far_bus].conjugate()
-            flow = end.self_term * (magnitude * magnitude) + transfer
+            transfer = end.mutual_term * complex(near[0], near[1]) * complex(far[0], -far[1])
+            flow = _scale(end.self_term, magnitude * magnitude) + transfer
             by_angle = complex(-transfer.imag, transfer.real)
-            by_magnitude = end.self_term * (2 * magnitude) + transfer * (1 / magnitude)
-            by_first, by_second = -by_angle, transfer * (1 / point[end.far_bus, 1])
+            by_magnitude = _scale(end.self_term, 2 * magnitude) + _scale(transfer, near[3])
+            by_first, by_second = -by_angle, _scale(transfer, far[3])
         elif end.mode == MODE_SHUNT:
             flow, by_magnitude = end.open_term * (magnitude * magnitude), end.open_term * (2 * magnitude)
         elif end.mode == MODE_FREE or (end.mode == MODE_SHORT and index % 2 == 0):
-            flow = complex(point[bus_count + index, 0], point[bus_count + index, 1])
+            flow = complex(point[slot, 0], point[slot, 1])
             by_first, by_second = 1 + 0j, 1j
         elif end.mode == MODE_SHORT:
             # The shunts and the loss are evaluated at the to bus's voltage; the drop is below 0.2% at 10 per unit.
-            branch = branches[index // 2]
+            branch = tables.branches[index // 2]
             sent = complex(point[bus_count + index - 1, 0], point[bus_count + index - 1, 1])
             loss_factor = branch.impedance * (1 / (magnitude * magnitude))
             loss = loss_factor * (sent.real**2 + sent.imag**2)
@@ -70,45 +82,54 @@ def evaluate_rows(tables: Tables, structure: Structure, is_linearizing: bool) ->
             by_magnitude = branch.total_shunt * (2 * magnitude) - loss * (2 / magnitude)
             by_first, by_second = loss_factor * (2 * sent.real) - 1, loss_factor * (2 * sent.imag) - 1j
         element = tables.flow_start + index
-        values[2 * element] = point[bus_count + index, 0] = flow.real
-        values[2 * element + 1] = point[bus_count + index, 1] = flow.imag
-        entry = start[element]
+        values[np.uint64(2 * element)] = point[slot, 0] = flow.real
+        values[np.uint64(2 * element + 1)] = point[slot, 1] = flow.imag
+        blocks = _pack_block(by_angle, by_magnitude), _pack_block(by_first, by_second)
         if is_linearizing:
-            jacobian[entry, 0], jacobian[entry, 1] = by_angle.real, by_magnitude.real
-            jacobian[entry, 2], jacobian[entry, 3] = by_angle.imag, by_magnitude.imag
-            jacobian[entry + 1, 0], jacobian[entry + 1, 1] = by_first.real, by_second.real
-            jacobian[entry + 1, 2], jacobian[entry + 1, 3] = by_first.imag, by_second.imag
+            store_lanes(jacobian, start[np.uint64(element)], blocks[0])
+            store_lanes(jacobian, start[np.uint64(element)] + 1, blocks[1])
         if end.current_element >= 0:
             apparent = math.sqrt(flow.real**2 + flow.imag**2)
             values[2 * end.current_element] = apparent / magnitude
             if is_linearizing:
-                scale = 1 / (max(apparent, 1e-12) * magnitude)
-                target = start[end.current_element]
+                scale, target = 1 / (max(apparent, 1e-12) * magnitude), start[make_unsigned(end.current_element)]
                 for offset in range(2):
-                    for column in range(2):
-                        by_p, by_q = jacobian[entry + offset, column], jacobian[entry + offset, 2 + column]
-                        jacobian[target + offset, column] = scale * (flow.real * by_p + flow.imag * by_q)
-                jacobian[target, 1] -= apparent / (magnitude * magnitude)
+                    p0, p1, q0, q1 = unpack_lanes(blocks[offset])
+                    by_pair = scale * (flow.real * p0 + flow.imag * q0), scale * (flow.real * p1 + flow.imag * q1)
+                    store_lanes(jacobian, target + offset, pack_lanes(by_pair[0], by_pair[1], 0.0, 0.0))
+                jacobian[make_unsigned(target), 1] -= apparent / (magnitude * magnitude)
 
     for bus in range(tables.own_count):
-        element = tables.injection_start + bus
-        magnitude, shunt = point[bus, 1], buses[bus].shunt
+        element, magnitude, shunt = tables.injection_start + bus, point[bus, 1], tables.buses[bus].shunt
         active, reactive = shunt.real * magnitude * magnitude, shunt.imag * magnitude * magnitude
-        entry = target = start[element]
-        if is_linearizing:
-            jacobian[entry, 0] = jacobian[entry, 2] = 0.0
-            jacobian[entry, 1], jacobian[entry, 3] = 2 * magnitude * shunt.real, 2 * magnitude * shunt.imag
-        for position in range(buses[bus].incident_start, buses[bus].incident_stop):
-            flow_element = tables.flow_start + incident[position]
-            active += values[2 * flow_element]
-            reactive += values[2 * flow_element + 1]
+        entry = target = widen_integer(start[np.uint64(element)])
+        own = pack_lanes(0.0, 2 * magnitude * shunt.real, 0.0, 2 * magnitude * shunt.imag)
+        for position in range(tables.buses[bus].incident_start, tables.buses[bus].incident_stop):
+            flow_element = tables.flow_start + tables.incident_ends[make_unsigned(position)]
+            active += values[np.uint64(2 * flow_element)]
+            reactive += values[np.uint64(2 * flow_element + 1)]
             if is_linearizing:
-                target += 1
-                for item in range(4):
-                    jacobian[entry, item] += jacobian[start[flow_element], item]
-                    jacobian[target, item] = jacobian[start[flow_element] + 1, item]
-        values[2 * element], values[2 * element + 1] = active, reactive
+                flow_entry, target = start[np.uint64(flow_element)], target + 1
+                own += load_lanes(jacobian, flow_entry)
+                store_lanes(jacobian, target, load_lanes(jacobian, flow_entry + 1))
+        if is_linearizing:
+            store_lanes(jacobian, entry, own)
+        values[np.uint64(2 * element)], values[np.uint64(2 * element + 1)] = active, reactive
 
+
+@compile_entry
+def evaluate_rows(tables: Tables, structure: Structure, is_linearizing: bool) -> None:
+    """Set `values` and the Jacobian at `point` or, unless `is_linearizing`, `estimates` at `estimate_point`.
+
+    The point's flows that are not variables are updated too, so that they can become variables.
+    """
+    ends, start, jacobian, bus_count = tables.ends, structure.entry_start, structure.jacobian, len(tables.buses)
+    if is_linearizing:  # Each call is compiled for its constant.
+        point, values = tables.point, tables.values
+        _evaluate_flows(tables, structure, point, values, True)
+    else:
+        point, values = tables.estimate_point, tables.estimates
+        _evaluate_flows(tables, structure, point, values, False)
     for element in range(tables.link_start, structure.element_count):
         slot = structure.variable_slot[element - tables.link_start]
         end = ends[slot - bus_count]

@@ -196,6 +196,11 @@ class TableBuilder:
         np.maximum.at(history["max_sensor_sigma"], targets["row"], sensor_sigmas * targets["scale"])
         history["bus"][quantity_map["row"]], history["end"][quantity_map["row"]] = home_bus, end_index
 
+        trends = np.zeros(row_count, layout.TREND_DTYPE)
+        trends["sensor_sigma"] = history["sensor_sigma"]
+        flow_sigmas = trends["sensor_sigma"][2 * flow_start : 2 * current_start].reshape(-1, 2, 2)
+        flow_sigmas[:] = flow_sigmas.max(axis=1, keepdims=True)
+
         is_power = (kind >= SensorKind.P_INJECTION_MW) & ~is_current
         typical_sigma = float(np.median(sigma[is_power])) if is_power.any() else 0.005
         bus_sigma = np.full(len(buses), typical_sigma)
@@ -243,7 +248,7 @@ class TableBuilder:
             first_times_us=np.zeros(row_count, np.int64),
             reported_times_us=np.zeros(partition.gateway_start[area + 1] - partition.gateway_start[area], np.int64),
             doubts=np.zeros(row_count, layout.DOUBT_DTYPE),
-            trends=np.zeros(row_count, layout.TREND_DTYPE),
+            trends=trends,
             variance_basis=np.zeros((row_count, 2), np.float32),
             is_critical=np.zeros(row_count, np.bool_),
             variance_error=np.zeros(1),

@@ -18,7 +18,9 @@ import numpy as np
 from gridtwin.arrays import IndexArray, Int64Array, RecordArray
 from gridtwin.estimation.compilation import (
     compile_entry,
+    compile_helper,
     compile_inline,
+    widen_integer,
 )
 from gridtwin.estimation.publication.cells import (
     ANGLE_COLUMN,
@@ -84,12 +86,12 @@ _MAX_STORED_AGE_MS = np.iinfo(np.uint16).max
 @compile_inline
 def _get_own_row(index: CellIndex, quantities: RecordArray, target: RecordArray, cell: int) -> int:
     """Return the row of the cell's reading, or NO_ROW if it has none or its sensor is rejected."""
-    row = index.cell_rows[cell]
-    is_read = row != NO_ROW and math.isfinite(quantities[row].value) and target["reason"] != _SENSOR_REJECTED
+    row = index.cell_rows[np.uint64(cell)]
+    is_read = row != NO_ROW and math.isfinite(quantities[np.uint32(row)].value) and target["reason"] != _SENSOR_REJECTED
     return int(row) if is_read else NO_ROW
 
 
-@compile_inline
+@compile_helper
 def _raise_sigma(index: CellIndex, buses: RecordArray, branches: RecordArray, cell: int, min_sigma: float) -> None:
     """An exact zero stays exact: it follows from a position, an energization or the model."""
     target, branch = get_cell(buses, branches, cell), cell // CELLS_PER_ELEMENT - len(buses)
@@ -99,7 +101,7 @@ def _raise_sigma(index: CellIndex, buses: RecordArray, branches: RecordArray, ce
             branches[branch, LOADING_COLUMN].sigma = min_sigma * index.loading_scales[branch]
 
 
-@compile_inline
+@compile_helper
 def _widen_dependent_cells(
     index: CellIndex, quantities: RecordArray, buses: RecordArray, branches: RecordArray, cell: int, sigma: float
 ) -> None:
@@ -112,43 +114,68 @@ def _widen_dependent_cells(
             _raise_sigma(index, buses, branches, other, math.sqrt(target["sigma"] ** 2 + sigma**2))
 
 
+@compile_inline
+def _measure_disagreement(target: RecordArray, quantity: RecordArray, noise_sigmas: float) -> float:
+    """Return the sigma that covers the reading of `target`, or 0 if noise explains their distance."""
+    distance = abs(target["value"] - quantity["value"])
+    return float(distance / COVERING_SIGMAS) if distance**2 > noise_sigmas**2 * quantity["variance"] else 0.0
+
+
 @compile_entry
 def cover_own_readings(index: CellIndex, quantities: RecordArray, buses: RecordArray, branches: RecordArray) -> None:
     """Apply the rules 1 and 2 to a state's `buses` and `branches`. `quantities` are the frame's."""
-    for cell in range(len(index.cell_rows)):
-        target, column = get_cell(buses, branches, cell), cell % CELLS_PER_ELEMENT
-        row, is_on_bus = _get_own_row(index, quantities, target, cell), cell < buses.size
-        if row == NO_ROW or (is_on_bus and column == ANGLE_COLUMN):
-            continue
-        distance = abs(target["value"] - quantities[row].value)
-        noise_sigmas = VOLTAGE_READING_SIGMAS if is_on_bus and column == VOLTAGE_COLUMN else POWER_READING_SIGMAS
-        if distance**2 > noise_sigmas**2 * quantities[row].variance:
-            _raise_sigma(index, buses, branches, cell, distance / COVERING_SIGMAS)
-            if not is_on_bus:
-                _widen_dependent_cells(index, quantities, buses, branches, cell, distance / COVERING_SIGMAS)
-        if is_on_bus and column > ANGLE_COLUMN and quantities[row].oldest_age_us > MAX_READING_AGE_US:
-            _raise_sigma(index, buses, branches, cell, OLD_READING_SHARE * abs(float(target["value"])))
+    for bus in range(len(buses)):
+        for column in range(CELLS_PER_ELEMENT):
+            target, cell = buses[bus, column], CELLS_PER_ELEMENT * bus + column
+            row = NO_ROW if column == ANGLE_COLUMN else _get_own_row(index, quantities, target, cell)
+            if row == NO_ROW:
+                continue
+            quantity = quantities[np.uint64(row)]
+            sigma = _measure_disagreement(
+                target, quantity, VOLTAGE_READING_SIGMAS if column == VOLTAGE_COLUMN else POWER_READING_SIGMAS
+            )
+            if column > ANGLE_COLUMN and quantity.oldest_age_us > MAX_READING_AGE_US:
+                sigma = max(sigma, OLD_READING_SHARE * abs(target.value))
+            if sigma > 0:
+                _raise_sigma(index, buses, branches, cell, sigma)
+    for branch in range(len(branches)):
+        for column in range(CELLS_PER_ELEMENT):
+            target, cell = branches[branch, column], CELLS_PER_ELEMENT * (len(buses) + branch) + column
+            row = _get_own_row(index, quantities, target, cell)
+            sigma = (
+                0.0
+                if row == NO_ROW
+                else _measure_disagreement(target, quantities[np.uint64(row)], POWER_READING_SIGMAS)
+            )
+            if sigma > 0:
+                _raise_sigma(index, buses, branches, cell, sigma)
+                _widen_dependent_cells(index, quantities, buses, branches, cell, sigma)
 
 
 @compile_inline
 def _update_history(past: RecordArray, value: float, sigma: float, read_at_us: int, as_of_us: int) -> None:
-    """`read_at_us` is the time of the oldest reading on which the known `value` rests."""
+    """`read_at_us` is the time of the oldest reading on which the known `value` rests.
+
+    Noise decides most of these conditions, so they select values: a processor would mispredict branches.
+    """
     past["held_share"] = OLD_HELD_SIGMA_SHARE if as_of_us - read_at_us > MAX_READING_AGE_US else HELD_SIGMA_SHARE
-    if 0 < sigma < past["noise_sigma"]:
-        past["noise_sigma"] = sigma
-    if abs(value - past["latest_value"]) > CHANGE_SIGMAS * past["noise_sigma"]:
-        past["latest_value"], past["changed_at_us"] = value, as_of_us
-    elif read_at_us > past["changed_at_us"] or math.isnan(past["confirmed_value"]):
-        past["latest_value"] = past["confirmed_value"] = value
-    elif math.isnan(past["latest_value"]):  # A checkpoint came without its state.
-        past["latest_value"] = value
-    if sigma > past["held_sigma"] or read_at_us > past["held_at_us"]:
-        past["held_sigma"], past["held_at_us"] = sigma, as_of_us
+    noise_sigma = min(float(past["noise_sigma"]), sigma if sigma > 0 else math.inf)
+    latest, confirmed = np.float64(past["latest_value"]), np.float64(past["confirmed_value"])
+    has_changed = abs(value - latest) > CHANGE_SIGMAS * noise_sigma
+    is_confirmed = (not has_changed) & ((read_at_us > past["changed_at_us"]) | math.isnan(confirmed))
+    # The latest value is NaN if a checkpoint came without its state.
+    past["latest_value"] = value if has_changed | is_confirmed | math.isnan(latest) else latest
+    past["confirmed_value"], past["noise_sigma"] = value if is_confirmed else confirmed, noise_sigma
+    past["changed_at_us"] = as_of_us if has_changed else past["changed_at_us"]
+    is_renewed = (sigma > past["held_sigma"]) | (read_at_us > past["held_at_us"])
+    past["held_sigma"] = sigma if is_renewed else past["held_sigma"]
+    past["held_at_us"] = as_of_us if is_renewed else past["held_at_us"]
 
 
 @compile_inline
 def _compute_min_sigma(past: RecordArray, value: float) -> float:
-    return float(max(abs(value - past["confirmed_value"]) / COVERING_SIGMAS, past["held_share"] * past["held_sigma"]))
+    change = abs(value - past["confirmed_value"])
+    return float(max(change * (1 / COVERING_SIGMAS), past["held_share"] * past["held_sigma"]))
 
 
 @compile_inline
@@ -220,27 +247,36 @@ def cover_history(
         past = history[cell]
         past.changed_at_us, past.held_at_us = min(past.changed_at_us, as_of_us), min(past.held_at_us, as_of_us)
     noise_growth = 1 + NOISE_GROWTH_PER_S * 1e-6 * min(max(elapsed_us, 0), MAX_READING_AGE_US)
-    for cell in range(len(history)):
-        target, past, element = get_cell(buses, branches, cell), history[cell], cell // CELLS_PER_ELEMENT
-        past.noise_sigma *= noise_growth
-        has_doubt |= math.isnan(target["value"]) and _needs_record(past, cell, buses.size)
-        if math.isnan(target["value"]) or (cell < buses.size and cell % CELLS_PER_ELEMENT == ANGLE_COLUMN):
-            continue
-        row = _get_own_row(index, quantities, target, cell)
-        if row != NO_ROW:
-            age_us = quantities[row].oldest_age_us
-        elif cell < buses.size:
-            age_us = ages_us[element]
-        else:
-            first, second = index.end_buses[element - len(buses), 0], index.end_buses[element - len(buses), 1]
-            age_us = max(ages_us[first], ages_us[second])
-        value = float(target["value"])
-        _update_history(past, value, float(target["sigma"]), as_of_us - age_us, as_of_us)
-        min_sigma = _compute_min_sigma(past, value)
-        _raise_sigma(index, buses, branches, cell, min_sigma)
-        if cell >= buses.size and row != NO_ROW and index.cell_rows[cell ^ _FAR_END] == NO_ROW:
-            _raise_sigma(index, buses, branches, cell ^ _FAR_END, min_sigma)
-        has_doubt |= _needs_record(past, cell, buses.size)
+    for element in range(len(buses) + len(branches)):
+        branch = element - len(buses)
+        cells = buses[element] if branch < 0 else branches[np.uint64(branch)]
+        ends = (
+            (element, element)
+            if branch < 0
+            else (widen_integer(index.end_buses[branch, 0]), widen_integer(index.end_buses[branch, 1]))
+        )
+        nearby_age_us = max(ages_us[np.uint64(ends[0])], ages_us[np.uint64(ends[1])])
+        for column in range(CELLS_PER_ELEMENT):
+            cell = CELLS_PER_ELEMENT * element + column
+            target, past = cells[column], history[np.uint64(cell)]
+            past.noise_sigma *= noise_growth
+            if branch < 0 and column == ANGLE_COLUMN and not math.isnan(target.value):
+                continue
+            if not math.isnan(target.value):
+                row = _get_own_row(index, quantities, target, cell)
+                age_us = nearby_age_us if row == NO_ROW else quantities[np.uint64(row)].oldest_age_us
+                _update_history(past, target.value, np.float64(target.sigma), as_of_us - age_us, as_of_us)
+                min_sigma = _compute_min_sigma(past, target.value)
+                if target.sigma < min_sigma:
+                    _raise_sigma(index, buses, branches, cell, min_sigma)
+                if (
+                    branch >= 0
+                    and cells[column ^ _FAR_END].sigma < min_sigma
+                    and row != NO_ROW
+                    and index.cell_rows[cell ^ _FAR_END] == NO_ROW
+                ):
+                    _raise_sigma(index, buses, branches, cell ^ _FAR_END, min_sigma)
+            has_doubt = has_doubt or _needs_record(past, cell, buses.size)
     confirmation.has_doubt = has_doubt
 
 

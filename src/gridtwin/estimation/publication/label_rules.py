@@ -9,7 +9,7 @@ import math
 import numpy as np
 
 from gridtwin.arrays import RecordArray
-from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline, widen_integer
+from gridtwin.estimation.compilation import compile_entry, compile_inline, widen_integer
 from gridtwin.estimation.network.layout import TIE_END_DTYPE, TIE_P_OBSERVED, StateTables
 from gridtwin.estimation.publication.cells import (
     CELLS_PER_ELEMENT,
@@ -76,7 +76,7 @@ def _check_value(target: RecordArray, has_reading: bool) -> bool:
     return bool(target["label"] == _UNKNOWN)
 
 
-@compile_helper
+@compile_inline
 def _is_position_founded(breaker: RecordArray, report: RecordArray, max_age_us: int) -> bool:
     if breaker["position"] not in (_OPEN, _CLOSED):
         return False

@@ -9,6 +9,7 @@ from gridtwin.estimation.compilation import (
     compile_entry,
     compile_helper,
     compile_inline,
+    make_unsigned,
     widen_integer,
 )
 from gridtwin.estimation.measurements.readings import (
@@ -101,14 +102,14 @@ def _has_known_context(tables: Tables, index: int) -> bool:
 def _write_row(
     target: RecordArray, tables: Tables, index: int, value: float, scale: float, unknown_reason: int
 ) -> None:
-    row = tables.rows[index]
-    variance = row["variance"] + tables.trends[index].lag_variance + tables.doubts[index].parameter_variance
-    # A sigma grows only if it does not cover a hidden error and the noise already.
-    noise_sigma = PROTECTION_NOISE_SIGMAS / PROTECTION_SIGMAS * math.sqrt(variance)
-    variance = max(variance, (math.sqrt(tables.doubts[index].protection_variance) + noise_sigma) ** 2)
+    row, doubt = tables.rows[np.uint64(index)], tables.doubts[np.uint64(index)]
+    variance = row["variance"] + tables.trends[np.uint64(index)].lag_variance + doubt.parameter_variance
+    if doubt.protection_variance != 0:  # A sigma grows only if it does not cover a hidden error and the noise already.
+        noise_sigma = PROTECTION_NOISE_SIGMAS / PROTECTION_SIGMAS * math.sqrt(variance)
+        variance = max(variance, (math.sqrt(doubt.protection_variance) + noise_sigma) ** 2)
     has_reading = row["reading_weight"] > 0
     if is_observed(row):
-        variance += get_observed_excess(row)
+        variance += get_observed_excess(row) if row["excess"] != 0 else 0.0
         _write_value(target, value * scale, math.sqrt(variance) * scale, _OBSERVED, _MEASURED)
     elif is_determined(row) and (
         row["excess"] <= EXACT_EXCESS_RATIO * row["variance"] or _has_known_context(tables, index)
@@ -119,6 +120,7 @@ def _write_row(
         _write_value(target, 0.0, 0.0, _UNKNOWN, _SENSOR_REJECTED if is_rejected(row) else _NOT_CONVERGED)
     else:
         _write_value(target, 0.0, 0.0, _UNKNOWN, unknown_reason)
+    target["flags"] = _CRITICAL if tables.is_critical[np.uint64(index)] & (target["label"] != _UNKNOWN) else 0
 
 
 @compile_inline
@@ -187,7 +189,6 @@ def label_buses(tables: Tables, base_mva: float, values: RecordArray, energized:
                 value = wrap_angle(estimates[row_index]) if column == 1 else estimates[row_index]
                 scale = base_mva if column >= 2 else (180 / math.pi if column == 1 else 1.0)
                 _write_row(target, tables, row_index, value, scale, _UNOBSERVABLE)
-                target.flags = _CRITICAL if tables.is_critical[row_index] and target.label != _UNKNOWN else 0
                 if column == 3 and target.label != _UNKNOWN:
                     target.sigma = max(target.sigma, _update_shunt_sigma(tables, index) * base_mva)
         state = energized[index]
@@ -218,7 +219,7 @@ def _adopt_far_flow(value: float, record: RecordArray, part: int) -> float:
     return far_value if is_balanced and abs(far_value - value) <= MAX_IMBALANCE_PU else value
 
 
-@compile_helper
+@compile_inline
 def _is_relaxed_tie(tables: Tables, tie_table: RecordArray, index: int) -> bool:
     branch = tables.branches[index]
     if not branch.is_tie or branch.modelled != layout.BOTH_CLOSED:
@@ -227,7 +228,7 @@ def _is_relaxed_tie(tables: Tables, tie_table: RecordArray, index: int) -> bool:
     return bool(flags & layout.TIE_RELAXED)
 
 
-@compile_helper
+@compile_inline
 def _is_withheld(tables: Tables, tie_table: RecordArray, index: int, part: int) -> bool:
     """Return whether a free flow could disagree, by its noise, with a published position or with the neighbour."""
     end, branch = tables.ends[index], tables.branches[index // 2]
@@ -243,77 +244,99 @@ def _is_withheld(tables: Tables, tie_table: RecordArray, index: int, part: int) 
     )
 
 
+@compile_helper
+def _label_flows(tables: Tables, tie_table: RecordArray, base_mva: float, index: int, values: RecordArray) -> None:
+    rows, ends, buses, branch = tables.rows, tables.ends, tables.buses, tables.branches[index]
+    is_open = branch.modelled != 0 and branch.modelled & layout.BOTH_CLOSED == 0
+    free_reason = _UNOBSERVABLE if branch.modelled == layout.BOTH_CLOSED else _TOPOLOGY_UNKNOWN
+    is_disputed = _is_zero_flow_disputed(tables, 2 * index)
+    for side in range(2):
+        end = ends[2 * index + side]
+        bus = buses[end.bus if end.is_own else end.far_bus]
+        # A ghost shares its island with the own bus only while the tie is closed.
+        is_far = not end.is_own and (branch.modelled != layout.BOTH_CLOSED or _is_relaxed_tie(tables, tie_table, index))
+        for part in range(2):
+            target, row_index = values[2 * side + part], 2 * (tables.flow_start + 2 * index + side) + part
+            if is_disputed:
+                _write_value(target, 0.0, 0.0, _UNKNOWN, _TOPOLOGY_UNKNOWN)
+                continue
+            if end.mode == MODE_ZERO or (is_open and end.open_term == 0):
+                _write_zero(target, rows[row_index], _BREAKER_OPEN)
+            elif bus.is_solved and (buses[end.bus].is_unsettled or buses[end.far_bus].is_unsettled):
+                is_unexplained = buses[end.bus].is_unexplained or buses[end.far_bus].is_unexplained
+                _write_value(target, 0.0, 0.0, _UNKNOWN, _CONTRADICTED if is_unexplained else _NOT_CONVERGED)
+                continue
+            elif _is_withheld(tables, tie_table, 2 * index + side, part):
+                _write_value(target, 0.0, 0.0, _UNKNOWN, free_reason)
+                continue
+            elif is_far:
+                _write_far_flow(target, tie_table[end.tie_slot], part, base_mva)
+            elif bus.energization == DEAD:
+                _write_zero(target, rows[row_index], _DE_ENERGIZED)
+            elif not bus.is_solved:
+                _write_value(
+                    target, 0.0, 0.0, _UNKNOWN, _CONTRADICTED if bus.energization == DISPUTED else _UNOBSERVABLE
+                )
+            else:
+                reason = free_reason if end.mode in (MODE_FREE, MODE_REMOTE) else _UNOBSERVABLE
+                value = tables.estimates[row_index]
+                if not end.is_own:
+                    value = _adopt_far_flow(value, tie_table[end.tie_slot], part)
+                _write_row(target, tables, row_index, value, base_mva, reason)
+            flags = 0 if end.is_own else widen_integer(tie_table[end.tie_slot].flags) >> part
+            if flags & layout.TIE_P_OBSERVED:
+                if target.label == _UNKNOWN:
+                    _write_far_flow(target, tie_table[end.tie_slot], part, base_mva)
+                target.label, target.reason = (
+                    _OBSERVED,
+                    _MEASURED if target.reason == _DETERMINED else target.reason,
+                )
+            elif flags & layout.TIE_P_REJECTED:
+                target.reason = _SENSOR_REJECTED
+
+
+@compile_inline
+def _is_ordinary(tables: Tables, index: int) -> bool:
+    """Return whether `_label_flows` would only call `_write_row` for each flow of branch `index`."""
+    is_ordinary = (tables.branches[index].modelled == layout.BOTH_CLOSED) & (not tables.branches[index].is_tie)
+    for end in (tables.ends[np.uint64(2 * index)], tables.ends[np.uint64(2 * index + 1)]):
+        bus = tables.buses[make_unsigned(end.bus)]
+        is_ordinary &= (end.mode != MODE_FREE) & bus.is_solved & (not bus.is_unsettled) & (bus.energization != DEAD)
+    return bool(is_ordinary)
+
+
+@compile_inline
+def _label_loading(values: RecordArray, rating_mva: float) -> None:
+    """`values` is a row of `State.branches`."""
+    loading, sent, received = (
+        values[4],
+        values[0].value ** 2 + values[1].value ** 2,
+        values[2].value ** 2 + values[3].value ** 2,
+    )
+    if not rating_mva > 0:
+        _write_value(loading, 0.0, 0.0, _UNKNOWN, _NO_RATING)
+    elif math.isnan(sent + received):
+        _write_value(loading, 0.0, 0.0, _UNKNOWN, _UNOBSERVABLE)
+    else:
+        column = 2 * (received > sent)
+        p, q, apparent = values[np.uint64(column)], values[np.uint64(column + 1)], math.sqrt(max(sent, received))
+        spread, scale = math.sqrt((p.value * p.sigma) ** 2 + (q.value * q.sigma) ** 2), 100 / rating_mva
+        sigma = spread / apparent if apparent > 0 else max(p.sigma, q.sigma)
+        _write_value(loading, apparent * scale, sigma * scale, _INFERRED, _DETERMINED)
+        loading.flags = values[0].flags | values[1].flags | values[2].flags | values[3].flags
+
+
 @compile_entry
 def label_branches(tables: Tables, tie_table: RecordArray, base_mva: float, values: RecordArray) -> None:
-    rows, ends, buses = tables.rows, tables.ends, tables.buses
     for index in range(len(values)):
-        branch = tables.branches[index]
-        is_open = branch.modelled != 0 and branch.modelled & layout.BOTH_CLOSED == 0
-        free_reason = _UNOBSERVABLE if branch.modelled == layout.BOTH_CLOSED else _TOPOLOGY_UNKNOWN
-        largest, largest_sigma, is_disputed = -1.0, 0.0, _is_zero_flow_disputed(tables, 2 * index)
-        for side in range(2):
-            end = ends[2 * index + side]
-            bus = buses[end.bus if end.is_own else end.far_bus]
-            # A ghost shares its island with the own bus only while the tie is closed.
-            is_far = not end.is_own and (
-                branch.modelled != layout.BOTH_CLOSED or _is_relaxed_tie(tables, tie_table, index)
-            )
-            for part in range(2):
-                target, row_index = values[index, 2 * side + part], 2 * (tables.flow_start + 2 * index + side) + part
-                if is_disputed:
-                    _write_value(target, 0.0, 0.0, _UNKNOWN, _TOPOLOGY_UNKNOWN)
-                    continue
-                if end.mode == MODE_ZERO or (is_open and end.open_term == 0):
-                    _write_zero(target, rows[row_index], _BREAKER_OPEN)
-                elif bus.is_solved and (buses[end.bus].is_unsettled or buses[end.far_bus].is_unsettled):
-                    is_unexplained = buses[end.bus].is_unexplained or buses[end.far_bus].is_unexplained
-                    _write_value(target, 0.0, 0.0, _UNKNOWN, _CONTRADICTED if is_unexplained else _NOT_CONVERGED)
-                    continue
-                elif _is_withheld(tables, tie_table, 2 * index + side, part):
-                    _write_value(target, 0.0, 0.0, _UNKNOWN, free_reason)
-                    continue
-                elif is_far:
-                    _write_far_flow(target, tie_table[end.tie_slot], part, base_mva)
-                elif bus.energization == DEAD:
-                    _write_zero(target, rows[row_index], _DE_ENERGIZED)
-                elif not bus.is_solved:
-                    _write_value(
-                        target, 0.0, 0.0, _UNKNOWN, _CONTRADICTED if bus.energization == DISPUTED else _UNOBSERVABLE
-                    )
-                else:
-                    reason = free_reason if end.mode in (MODE_FREE, MODE_REMOTE) else _UNOBSERVABLE
-                    value = tables.estimates[row_index]
-                    if not end.is_own:
-                        value = _adopt_far_flow(value, tie_table[end.tie_slot], part)
-                    _write_row(target, tables, row_index, value, base_mva, reason)
-                    target.flags = _CRITICAL if tables.is_critical[row_index] and target.label != _UNKNOWN else 0
-                flags = 0 if end.is_own else widen_integer(tie_table[end.tie_slot].flags) >> part
-                if flags & layout.TIE_P_OBSERVED:
-                    if target.label == _UNKNOWN:
-                        _write_far_flow(target, tie_table[end.tie_slot], part, base_mva)
-                    target.label, target.reason = (
-                        _OBSERVED,
-                        _MEASURED if target.reason == _DETERMINED else target.reason,
-                    )
-                elif flags & layout.TIE_P_REJECTED:
-                    target.reason = _SENSOR_REJECTED
-            p, q = values[index, 2 * side], values[index, 2 * side + 1]
-            apparent = math.sqrt(p.value**2 + q.value**2)
-            if math.isnan(apparent) or apparent > largest:
-                largest = apparent
-                spread = math.sqrt((p.value * p.sigma) ** 2 + (q.value * q.sigma) ** 2)
-                largest_sigma = spread / apparent if apparent > 0 else max(p.sigma, q.sigma)
-        loading = values[index, 4]
-        if not branch.rating > 0:
-            _write_value(loading, 0.0, 0.0, _UNKNOWN, _NO_RATING)
-        elif math.isnan(largest):
-            _write_value(loading, 0.0, 0.0, _UNKNOWN, _UNOBSERVABLE)
+        if _is_ordinary(tables, index):
+            for column in range(4):
+                row_index = 2 * tables.flow_start + 4 * index + column
+                value = tables.estimates[np.uint64(row_index)]
+                _write_row(values[index, column], tables, row_index, value, base_mva, _UNOBSERVABLE)
         else:
-            scale = 100 / (branch.rating * base_mva)
-            _write_value(loading, largest * scale, largest_sigma * scale, _INFERRED, _DETERMINED)
-            loading.flags = (
-                values[index, 0].flags | values[index, 1].flags | values[index, 2].flags | values[index, 3].flags
-            )
+            _label_flows(tables, tie_table, base_mva, index, values[index])
+        _label_loading(values[index], tables.branches[index].rating * base_mva)
 
 
 @compile_helper
@@ -332,7 +355,7 @@ def _is_opening_disputed(tables: Tables, index: int) -> bool:
     return is_disputed
 
 
-@compile_helper
+@compile_inline
 def _is_zero_flow_disputed(tables: Tables, index: int) -> bool:
     """Return whether only a disputed report, and no P reading, shows that the branch of end `index` carries no flow."""
     if not 0 < tables.branches[index // 2].modelled < layout.BOTH_CLOSED:
@@ -396,7 +419,7 @@ def label_breakers(tables: Tables, tie_table: RecordArray, evidence: RecordArray
         if (
             may_be_closed == may_be_open
             or (branch.is_overdue and not end.is_override and not may_be_closed)
-            or _is_opening_disputed(tables, index)
+            or (end.report == OPEN and _is_opening_disputed(tables, index))
             or (not may_be_closed and _get_flow_age_us(tables, index) < NO_AGE_US)
             or (
                 tables.buses[end.bus].is_conflicted

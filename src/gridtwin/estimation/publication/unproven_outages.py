@@ -8,7 +8,13 @@ See journal/exact-zeros.md.
 import numpy as np
 
 from gridtwin.arrays import BoolArray, Int64Array, RecordArray
-from gridtwin.estimation.compilation import compile_allocating, compile_allocating_helper, compile_helper, widen_integer
+from gridtwin.estimation.compilation import (
+    compile_allocating,
+    compile_allocating_helper,
+    compile_helper,
+    compile_inline,
+    widen_integer,
+)
 from gridtwin.estimation.measurements.readings import DEAD_VOLTAGE_PU
 from gridtwin.estimation.network.layout import BOTH_CLOSED, DEAD, OPEN, Tables
 from gridtwin.estimation.network.outages import is_exact_zero, is_reported_open
@@ -24,7 +30,7 @@ _UNKNOWN, _REPORTED_DEAD, _TOPOLOGY_UNKNOWN = (
 _DE_ENERGIZED, _NO_GATEWAY = int(Reason.DE_ENERGIZED), -1
 
 
-@compile_helper
+@compile_inline
 def _is_own_dead_bus(tables: Tables, bus: int) -> bool:
     return bool(bus < tables.own_count and tables.buses[bus].energization == DEAD)
 
