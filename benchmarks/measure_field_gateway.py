@@ -33,6 +33,7 @@ from gridtwin.cluster.initialization import get_profile_path, initialize_cluster
 from gridtwin.cluster.layout import Layout  # noqa: E402
 from gridtwin.cluster.supervisor import Supervisor  # noqa: E402
 from gridtwin.connectors.rules import OUTCOMES  # noqa: E402
+from gridtwin.connectors.samples import SAMPLES  # noqa: E402
 from gridtwin.connectors.service import load_service  # noqa: E402
 from gridtwin.connectors.warmup import warm_up_kernels  # noqa: E402
 from gridtwin.model.assembly import build_system  # noqa: E402
@@ -43,7 +44,6 @@ from gridtwin.simulator.outstation import POINT_DTYPE, Outstation, encode_asdus 
 from gridtwin.simulator.synthetic import create_synthetic_grid  # noqa: E402
 
 FIRST_PORT = 24000
-FLUSH_INTERVAL_US = 100_000
 BREAKER_SHARE = 0.1
 
 
@@ -68,7 +68,7 @@ def create_files(options, directory):
     """Return the paths of the cluster's and the gateway's configuration."""
     addresses, (analog_count, _) = list_addresses(options), count_points(options)
     device, row = np.divmod(np.arange(options.devices * len(addresses)), len(addresses))
-    is_breaker, share = row >= analog_count, options.gateways // options.devices
+    is_breaker, share = row >= analog_count, options.gateways / options.devices
     fraction = np.where(is_breaker, (row - analog_count) / (len(addresses) - analog_count), row / analog_count)
     gateway = (device * share + fraction * share).astype(np.int32)
     grid = create_synthetic_grid(max(200, 4 * options.gateways), 1)
@@ -82,6 +82,7 @@ def create_files(options, directory):
     lines = [f"{index},{gateway[index]},d{device[index]},{addresses[row[index]]}\n" for index in range(len(row))]
     (directory / "points.csv").write_text("sensor_id,gateway_id,device,address\n" + "".join(lines))
     text = f'points = "points.csv"\nprofiles = "{get_profile_path(config_path, "gateways")}"\n'
+    text += f"flush_interval_s = {options.flush}\n"
     for index in range(options.devices):
         text += f'[[devices]]\nname = "d{index}"\nprotocol = "{options.protocol}"\nhost = "127.0.0.1"\n'
         text += f"port = {FIRST_PORT + index}\nmax_unchanged_s = inf\n"
@@ -109,14 +110,19 @@ async def serve_iec104(options):
     step, cache = options.objects, {}
 
     def get_asdus(index):
-        """One message, or for a device with many points up to ten. Their times are 0.05 s old at most."""
-        if cache.get("tick") != (tick := get_system_time_us() // 50_000):
-            points["time_us"] = tick * 50_000
-            cache.update(tick=tick, body=b"".join(item[6:] for item in encode_asdus(36, 3, 1, rows[:analog_count] + 1, points)))
+        """One message, or for a device with many points up to ten."""
+        if cache.get("tick") != (tick := get_system_time_us() // tick_us):
+            points["time_us"] = tick * tick_us
+            cache.update(
+                tick=tick, body=b"".join(item[6:] for item in encode_asdus(36, 3, 1, rows[:analog_count] + 1, points))
+            )
         starts = [(index * burst + item) * step % (analog_count // step * step) for item in range(burst)]
-        return [struct.pack("<BBBBH", 36, step, 3, 0, 1) + cache["body"][15 * start : 15 * (start + step)] for start in starts]
+        return [
+            struct.pack("<BBBBH", 36, step, 3, 0, 1) + cache["body"][15 * start : 15 * (start + step)]
+            for start in starts
+        ]
 
-    burst = 10 if analog_count > 1000 else 1
+    burst, tick_us = (10, 50_000) if analog_count > 1000 else (1, 1000)
     for index in range(options.devices):
         outstation = Outstation({1: rows >= analog_count})
         outstation.publish_values(1, rows, 2, get_system_time_us(), np.where(rows >= analog_count, 0, 0x80))
@@ -155,7 +161,9 @@ async def serve_c37118(options):
 
     indices = range(options.devices)
     servers = [await asyncio.start_server(answer_commands, "127.0.0.1", FIRST_PORT + index) for index in indices]
-    await send_steadily([lambda _, index=index: send_frame(index) for index in range(len(servers))], options.rate / analog_count)
+    await send_steadily(
+        [lambda _, index=index: send_frame(index) for index in range(len(servers))], options.rate / analog_count
+    )
 
 
 def serve_dnp3(options):
@@ -188,16 +196,15 @@ def serve_devices(options):
 
 
 def trace_delays(service, delays_us):
-    """Record for each batch how long the first sample in it waited between its socket and the cluster's."""
+    """Record for each batch how long the first sample in it took from its device time, or else its arrival, to the socket."""
     first_arrivals_us = np.zeros(len(service.gateways), np.int64)
     for reader in service.readers:
-        if len(reader.points.gateway_indices) > 1:
-            return
+        (index,) = reader.points.gateway_indices.tolist()
 
-        def add_samples(count, add=reader.points.add_samples, index=reader.points.gateway_indices.item()):
+        def add_samples(count, add=reader.points.add_samples, index=index):
             add(count)
             if not first_arrivals_us.item(index):
-                first_arrivals_us[index] = get_system_time_us()
+                first_arrivals_us[index] = SAMPLES.item(0)[1] or get_system_time_us()
 
         reader.points.add_samples = add_samples
     for index, gateway in enumerate(service.gateways):
@@ -244,7 +251,9 @@ async def measure_service(service, options):
         "cores": round(cpu_s / wall_s, 3),
         "acknowledged_per_cpu_s": round(acknowledged_count / cpu_s),
         "loop_lag_p99_ms": np.percentile(lags_us, 99).round() / 1000,
-        "added_delay_p99_ms": (np.percentile(delays_us, 99) - FLUSH_INTERVAL_US).round() / 1000 if delays_us else None,
+        "added_delay_p99_ms": (np.percentile(delays_us, 99) - options.flush * 1e6).round() / 1000
+        if delays_us
+        else None,
         "link_failure_count": int(failure_count),
         "memory_mib": psutil.Process().memory_info().rss >> 20,
         "samples_per_s": {name: round(count / wall_s) for name, count in zip(OUTCOMES, outcomes, strict=True) if count},
@@ -255,12 +264,13 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("protocol", choices=["iec104", "dnp3", "c37118"])
     parser.add_argument("--devices", type=int, default=1)
-    parser.add_argument("--gateways", type=int, default=50, help="a multiple of --devices")
+    parser.add_argument("--gateways", type=int, default=50, help="a multiple or a divisor of --devices")
     parser.add_argument("--points", type=int, default=10_000, help="of all devices")
     parser.add_argument("--rate", type=int, default=500_000, help="analog values per second, of all devices")
     parser.add_argument("--objects", type=int, default=16, help="in one IEC 104 message")
+    parser.add_argument("--flush", type=float, default=0.1, help="flush_interval_s")
     parser.add_argument("--duration", type=float, default=18)
-    parser.add_argument("--latency", action="store_true", help="needs as many gateways as devices")
+    parser.add_argument("--latency", action="store_true", help="needs at least as many devices as gateways")
     parser.add_argument("--profile", action="store_true")
     options = parser.parse_args()
     structlog.configure(wrapper_class=structlog.make_filtering_bound_logger("error"))

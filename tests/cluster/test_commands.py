@@ -137,8 +137,9 @@ def test_node_that_cannot_start_fails_the_command_with_its_cause(small_system, t
     assert re.match(r"error: node metadata-0 keeps failing: .*metadata\.sqlite cannot be opened", last_line)
 
 
-def test_demo_serves_labelled_versions_and_cleans_up_after_an_interrupt():
-    with start_command("demo", "--buses", 200, until="Console: ") as (demo, line):
+@pytest.mark.parametrize("options", [(), ("--protocol", "iec104")])
+def test_demo_serves_labelled_versions_and_cleans_up_after_an_interrupt(options):
+    with start_command("demo", "--buses", 200, *options, until="Console: ") as (demo, line):
         url, credential = line.split()[1].split("/#token=")
         profile_path = Path(demo.stdout.readline().split()[-1])
         assert fetch_url(f"{url}/openapi.json")[0] == 200

@@ -57,7 +57,7 @@ class Connection:
     def list_readings(self, sensor_id):
         """Return all so far, in the order in which they were reported."""
         for gateway in range(len(self._queues.lists) - 1):
-            columns = (column.tolist() for column in self._queues.take_readings(gateway))
+            columns = (column.tolist() for column in self._queues.take_readings(gateway) or ())
             for index, value, time_us, quality in zip(*columns, strict=True):
                 self._readings[self._sensor_ids[index]].append(Reading(time_us, value, quality))
         return self._readings[sensor_id]

@@ -151,13 +151,23 @@ def test_a_missing_fragment_or_a_silent_outstation_ends_the_session(outstation):
         outstation.wait(2)
 
 
+@pytest.mark.parametrize("index", [0, 2, 5, 9, 12, 27, 28, -1])
+def test_a_frame_with_any_wrong_byte_ends_the_session(outstation, index):
+    segment = bytes.fromhex("c0 c1 81 0000") + HAS_OPENED * 3
+    frame = bytearray(build_unconfirmed_user_data(3, 1, False, segment).to_bytes())
+    frame[index] ^= 0x10
+    with pytest.raises(DeviceError, match="link frame"):
+        outstation.receive_data(bytes(frame))
+    assert outstation.get_value("cb") == CLOSED
+
+
 def test_link_requests_are_answered_and_other_addresses_are_ignored(outstation):
     segment = bytes.fromhex("c0 c1 81 0000") + HAS_OPENED
     assert outstation.receive_data(build_unconfirmed_user_data(3, 2, False, segment).to_bytes()) == b""
     assert outstation.get_value("cb") == CLOSED
     assert outstation.receive_data(build_request_link_status(3, 1, False).to_bytes())[3] == 0x8B
     frame = build_confirmed_user_data(destination=3, source=1, dir_from_master=False, fcb=True, user_data=segment)
-    assert outstation.receive_data(frame.to_bytes())[3] == 0x80
+    assert b"".join(outstation.receive_data(bytes([byte])) for byte in frame.to_bytes())[3] == 0x80
     assert outstation.get_value("cb") == OPEN
 
 

@@ -77,7 +77,7 @@ def test_sequence_numbers_wrap_at_32768():
     rtu = Rtu()
     data = b"".join(rtu.create_frame(13, struct.pack("<fB", index, 0), 2) for index in range(70_000))
     for start in range(0, len(data), 65_521):
-        output = rtu.receive_data(data[start : start + 65_521])
+        output = rtu.receive_data(data[start : start + 65_521]) + rtu.advance_time(0)
     assert output == struct.pack("<BBHH", 0x68, 4, 1, 70_000 % 32768 << 1)
     assert [reading.value for reading in rtu.list_readings("p")] == list(range(70_000))
 

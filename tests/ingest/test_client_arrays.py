@@ -5,7 +5,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from gridtwin.client.gateway_columns import create_columns
+from gridtwin.client.gateway_arrays import convert_columns
 from gridtwin.client.gateway_readings import ReadingBuffer
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.model.sensors import Position
@@ -31,24 +31,26 @@ def list_readings(buffer, now_us):
             for batch in group
             for index, value, stamp in np.frombuffer(batch.body, READING_DTYPE).tolist()
         )
-        for group in buffer.take_batches(now_us, NOW_US - 100, NOW_US - 100_000_000)
+        for group in buffer.take_batches(now_us, NOW_US - 100, NOW_US - 100_000_000)[:3]
     ]
 
 
 @settings(deadline=None, derandomize=True, max_examples=300)
-@given(st.lists(st.tuples(st.dictionaries(st.integers(0, 3), ROWS, min_size=1), st.booleans()), max_size=5))
+@given(
+    st.lists(st.tuples(st.lists(st.tuples(st.integers(0, 3), ROWS), min_size=1, max_size=6), st.booleans()), max_size=5)
+)
 def test_arrays_give_the_same_batches_errors_and_repetitions_as_single_reports(calls):
     single, arrays = ReadingBuffer(TABLE, NOW_US - 100), ReadingBuffer(TABLE, NOW_US - 100)
     for rows, has_times in calls:
         errors = []
-        for index, (time_us, value, quality) in rows.items():
+        for index, (time_us, value, quality) in rows:
             position = Position(value) if index in TABLE.breakers and value in (1, 2) else value
             try:
                 single.add_reading(TABLE.ids[index], position, time_us if has_times else None, quality, NOW_US)
             except InvalidInputError as error:
                 errors.append(str(error))
-        times_us, values, qualities = zip(*rows.values(), strict=True)
-        columns = create_columns(list(rows), times_us if has_times else NOW_US, values, qualities, 4)
+        times_us, values, qualities = zip(*(row for _, row in rows), strict=True)
+        columns = convert_columns([index for index, _ in rows], times_us if has_times else None, values, qualities)
         try:
             arrays.add_columns(columns, has_times, NOW_US)
         except InvalidInputError as error:
@@ -61,8 +63,16 @@ def test_arrays_give_the_same_batches_errors_and_repetitions_as_single_reports(c
 def test_an_index_follows_its_sensor_through_a_redefinition():
     buffer = ReadingBuffer(SensorTable(["p"], [], []), NOW_US)
     buffer.set_sensors(SensorTable(["", "p"], [], []), NOW_US)
-    buffer.add_columns(create_columns([0], NOW_US, 5.0, 0, 2), True, NOW_US)
+    buffer.add_columns(convert_columns([0], NOW_US, 5.0, 0), True, NOW_US)
     assert list_readings(buffer, NOW_US)[1] == [(1, NOW_US, 5.0, 0)]
+
+
+@pytest.mark.parametrize("index", [-1, 4])
+def test_an_unknown_index_does_not_block_the_other_rows(index):
+    buffer = ReadingBuffer(TABLE, NOW_US)
+    with pytest.raises(InvalidInputError, match=f"sensor_indices has {index}"):
+        buffer.add_columns(convert_columns([index, 0], NOW_US, 5.0, 0), True, NOW_US)
+    assert list_readings(buffer, NOW_US)[1] == [(0, NOW_US, 5.0, 0)]
 
 
 async def test_arrays_are_copied_and_stored_with_distinct_times(shard):
@@ -78,7 +88,6 @@ async def test_arrays_are_copied_and_stored_with_distinct_times(shard):
 @pytest.mark.parametrize(
     ("arguments", "message"),
     [
-        (([-1], [1.0]), "sensor_indices has -1"),
         (([0, 1], [1.0]), "values has shape"),
         (([0], [True]), "values has dtype=bool"),
         (([0], [1.0], [1.8e15]), "event_times_us has dtype=float64"),

@@ -10,7 +10,7 @@ from tests.telemetry.support import NOW_US, OPEN
 
 def take_values_after_stall(buffer):
     """Return the values of each batch that can claim the 6 s after NOW_US, and those of each other batch."""
-    _, *groups = buffer.take_batches(NOW_US + 6_000_000, NOW_US, NOW_US - 60_000_000)
+    groups = buffer.take_batches(NOW_US + 6_000_000, NOW_US, NOW_US - 60_000_000)[1:3]
     return [[np.frombuffer(batch.body, READING_DTYPE)["value"].tolist() for batch in group] for group in groups]
 
 

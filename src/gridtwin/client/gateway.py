@@ -13,7 +13,7 @@ import structlog
 from msgspec.structs import replace
 from numpy.typing import ArrayLike
 
-from gridtwin.arrays import IndexArray
+from gridtwin.arrays import Int64Array
 from gridtwin.client.gateway_addresses import AddressBook
 from gridtwin.client.gateway_clock import (
     ClockChange,
@@ -23,11 +23,11 @@ from gridtwin.client.gateway_clock import (
     detect_pausable_machine,
 )
 from gridtwin.client.gateway_clock_verdicts import ClockStamp
-from gridtwin.client.gateway_columns import create_columns
 from gridtwin.client.gateway_delivery import BacklogSource, Callbacks, Delivery
 from gridtwin.client.gateway_link import SslContextSource
 from gridtwin.client.gateway_readings import Flush, ReadingBuffer
 from gridtwin.client.gateway_translation import Translation
+from gridtwin.client.periodic import call_at_next_period
 from gridtwin.client.spool import Spool
 from gridtwin.client.spool_metadata import SENSOR_TABLE_KEY
 from gridtwin.client.spool_repetitions import RepetitionFile
@@ -131,6 +131,8 @@ class GatewayClient:
         self._on_connected = on_connected
         self._on_gap = on_gap
         self._on_flush = on_flush
+        self._is_collecting = False
+        """True during `on_flush`, whose reports have the time of that flush."""
         self._spool = None if spool_directory is None else Spool(Path(spool_directory), gateway_id)
         sensors = self._spool.sensors if self._spool else None
         self._restore_id = ""
@@ -143,6 +145,7 @@ class GatewayClient:
                 self._repetition_file.restore_repetitions(self._buffer)
         self._reported_until_us = 0 if flush_interval_s is None else self._clock.time_us
         self._flush_timer: asyncio.TimerHandle | None = None
+        self._start_s = 0.0
         self._ticker: _Ticker | None = None
         self._is_closed = False
         self._was_clock_wrong = False
@@ -215,9 +218,20 @@ class GatewayClient:
         sensors = self._get_buffer().sensors
         return [sensors.ids[index] for index in sensors.breakers if sensors.ids[index]]
 
-    def get_sensor_indices(self, sensor_ids: Iterable[str]) -> IndexArray:
-        """Return the indices that stand for `sensor_ids` in `report_arrays`, for as long as this client exists."""
-        return np.fromiter(map(self._get_buffer().get_wire_index, sensor_ids), np.int32)
+    @property
+    def repeated_ids(self) -> list[str]:
+        """Those of `sensor_ids` whose last position the client repeats by itself."""
+        sensors = self._get_buffer().sensors
+        return [sensors.ids[index] for index in sensors.on_change_breakers if sensors.ids[index]]
+
+    def get_sensor_indices(self, sensor_ids: Iterable[str]) -> Int64Array:
+        """Return the indices that stand for `sensor_ids` in `report_arrays`, for as long as this client exists.
+
+        The first call in a process loads compiled code, which can take seconds.
+        """
+        buffer = self._get_buffer()
+        buffer.get_row_buffer()
+        return np.fromiter(map(buffer.get_wire_index, sensor_ids), np.int64)
 
     def start(self) -> None:
         """Connect in the background, now and after every failure."""
@@ -227,6 +241,7 @@ class GatewayClient:
             self._ticker = _tickers[loop] = _tickers.get(loop) or _Ticker(loop)
             self._ticker.deliveries.add(self._delivery)
             if self._flush_interval_s is not None:
+                self._start_s = loop.time()
                 self._flush_timer = loop.call_later(self._flush_interval_s, self._flush_periodically)
         self._delivery.live.link.open()
 
@@ -263,21 +278,19 @@ class GatewayClient:
         """
         buffer = self._get_buffer()
         try:
-            columns = create_columns(sensor_indices, event_times_us, values, qualities, len(buffer.sensors.ids))
+            columns = buffer.get_row_buffer().convert_columns(sensor_indices, event_times_us, values, qualities)
         except InvalidInputError:
             self.report_gap(self._advance_time())  # Any of the rows may have been a change.
             raise
         now_us = self._admit_readings(buffer, lambda: buffer.list_sensor_ids(columns.wire_indices))
-        if event_times_us is None:
-            columns.event_times_us.fill(now_us)
         buffer.add_columns(columns, event_times_us is not None, now_us)
 
     def _admit_readings(self, buffer: ReadingBuffer, list_sensor_ids: Callable[[], list[str]]) -> int:
         """Return the present time, or raise UnavailableError if the readings of these sensors do not fit."""
         self._claims_time = True
-        if len(buffer) >= MAX_UNFLUSHED_READING_COUNT:
+        if not self._is_collecting and len(buffer) >= MAX_UNFLUSHED_READING_COUNT:
             self.flush()
-        now_us = self._advance_time()
+        now_us = self._clock.time_us if self._is_collecting else self._advance_time()
         try:
             self._check_capacity()
         except UnavailableError:
@@ -296,13 +309,13 @@ class GatewayClient:
 
     def flush(self) -> None:
         """Send the reported readings now, or a heartbeat if there are none."""
-        if (on_flush := self._on_flush) is not None and self._buffer is not None:
-            self._on_flush = None  # Its reports may flush.
-            try:
-                on_flush()
-            finally:
-                self._on_flush = on_flush
         now_us = self._advance_time()
+        if self._on_flush is not None and self._buffer is not None and not self._is_collecting:
+            self._is_collecting = True
+            try:
+                self._on_flush()
+            finally:
+                self._is_collecting = False
         if time.monotonic() >= self._next_save_s:
             self._save_sensors()
         needs_heartbeat = self._delivery.live.can_send(time.monotonic())
@@ -473,10 +486,15 @@ class GatewayClient:
             submit(batch, self._clock.create_stamp(batch, state))
         if flush.invalidations or flush.claimed or needs_heartbeat:
             parts = [*flush.invalidations, *(flush.claimed or [Batch(b"", now_us)])]
-            self._submit_parts(parts, now_us, state, len(flush.invalidations))
+            self._submit_parts(parts, now_us, state, len(flush.invalidations), flush.newest_time_us)
 
     def _submit_parts(
-        self, parts: list[Batch], reported_until_us: int, state: ClockState, invalidation_count: int = 0
+        self,
+        parts: list[Batch],
+        reported_until_us: int,
+        state: ClockState,
+        invalidation_count: int = 0,
+        newest_time_us: int = 0,
     ) -> None:
         """All parts but the last claim one microsecond, so that the loss of any part is a sequence gap."""
         if reported_until_us:
@@ -492,7 +510,9 @@ class GatewayClient:
                     self._reported_until_us = max(self._reported_until_us, reported_until_us)
                 part.reported_until_us = self._reported_until_us
         for index, part in enumerate(parts):
-            stamp = self._clock.create_stamp(part, state, is_invalidation=index < invalidation_count)
+            known_us = newest_time_us if len(part.body) else part.base_time_us
+            newest_us = known_us and max(known_us, part.reported_until_us)
+            stamp = self._clock.create_stamp(part, state, newest_us, index < invalidation_count)
             self._delivery.submit_live(part, stamp)
 
     def _flush_repetitions(self) -> None:
@@ -501,7 +521,7 @@ class GatewayClient:
 
     def _flush_periodically(self) -> None:
         assert self._flush_interval_s is not None
-        self._flush_timer = asyncio.get_running_loop().call_later(self._flush_interval_s, self._flush_periodically)
+        self._flush_timer = call_at_next_period(self._start_s, self._flush_interval_s, self._flush_periodically)
         self.flush()
 
     def _create_hello(self, channel: wire.Channel) -> wire.Hello:

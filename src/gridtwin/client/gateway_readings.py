@@ -5,16 +5,25 @@ import math
 import numbers
 from collections.abc import Iterable
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, IndexArray
-from gridtwin.client.gateway_columns import MAX_TIME_US, MAX_VALUE, Columns, encode_columns, join_columns
+from gridtwin.arrays import Int64Array, RecordArray
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position, Quality
-from gridtwin.protocol.batch import INTEGRITY_INTERVAL_US, MAX_CLOCK_LEAD_US, Batch
+from gridtwin.protocol.batch import (
+    INTEGRITY_INTERVAL_US,
+    MAX_CLOCK_LEAD_US,
+    MAX_EVENT_TIME_US,
+    MAX_OFFSET_US,
+    Batch,
+    create_batches,
+)
 from gridtwin.protocol.gateway import SensorTable, hash_definitions
+
+if TYPE_CHECKING:
+    from gridtwin.client.gateway_arrays import Columns, RowBuffer
 
 REPETITION_DELAY_US = 1_000_000
 """A repetition has an event time this far in the past, because a later change may not have been reported yet."""
@@ -22,6 +31,11 @@ RECOVERY_DURATION_US = 3_000_000
 """After a pause or a step of the clock, the application has this long to report changes before any repetition."""
 MAX_RETRACTION_COUNT = 32
 """The repetitions of one position that a late report can retract."""
+MAX_VALUE = float(np.finfo(np.float32).max)
+ROW_DTYPE = np.dtype([("wire_index", "<i4"), ("event_time_us", "<i8"), ("value", "<f8"), ("quality", "<i4")])
+"""The fields of `Reading`."""
+IS_BREAKER, HAS_RULES = 1, 2
+"""The traits of a wire index. With HAS_RULES its position is repeated, or its ID names another index now."""
 
 _POSITIONS = {position.name.lower(): float(position) for position in Position}
 _POSITION_NAMES = {number: name for name, number in _POSITIONS.items()}
@@ -64,14 +78,15 @@ class Flush(NamedTuple):
     claimed: list[Batch]
     """With `invalidations`, they complete the flush's interval."""
     unclaimed: list[Batch]
+    newest_time_us: int = 0
+    """Of a single claimed batch, where that is known without a search."""
 
 
 class ReadingBuffer:
     def __init__(self, sensors: SensorTable, now_us: int) -> None:
         self._readings: list[Reading] = []
-        self._columns: list[Columns] = []
+        self._rows: RowBuffer | None = None
         """The readings of `add_columns` that needed no rule of `add_reading`."""
-        self._column_row_count = 0
         self._mistimed_readings: list[Reading] = []
         """Their event times do not say when they happened."""
         self._invalidations: list[Reading] = []
@@ -105,58 +120,55 @@ class ReadingBuffer:
         self._sensor_ids = [name or earlier for name, earlier in zip(sensors.ids, earlier_ids, strict=False)]
         self._newest_times_us = self._newest_times_us + array.array("q", [0] * added_count)
         self._newest_time_view = np.frombuffer(self._newest_times_us, np.int64)
-        self._has_rules = np.array([not sensor_id for sensor_id in sensors.ids], np.bool_)
-        self._has_rules[sensors.on_change_breakers] = True
-        self._is_breaker = np.zeros(len(sensors.ids), np.bool_)
-        self._is_breaker[sensors.breakers] = True
+        self._traits = np.array([0 if sensor_id else HAS_RULES for sensor_id in sensors.ids], np.uint8)
+        self._traits[sensors.on_change_breakers] |= HAS_RULES
+        self._traits[sensors.breakers] |= IS_BREAKER
         for index in [index for index in self._positions if not sensors.ids[index]]:
             # Its ID now names another wire index. If the change is undone, the last position must not count again.
             self._void_sensor(index, self._positions[index].reading.value, Quality.COMMUNICATION_LOST, now_us)
         self._positions = {index: item for index, item in self._positions.items() if index in self._on_change_breakers}
 
     def __len__(self) -> int:
-        return len(self._readings) + len(self._mistimed_readings) + self._column_row_count
+        return len(self._readings) + len(self._mistimed_readings) + (0 if self._rows is None else self._rows.count)
 
     def get_wire_index(self, sensor_id: str) -> int:
         if (wire_index := self._wire_indices.get(sensor_id)) is None:
             raise InvalidInputError(f"sensor_id={sensor_id!r} is not one of this gateway's sensors")
         return wire_index
 
-    def list_sensor_ids(self, wire_indices: IndexArray) -> list[str]:
-        return [self._sensor_ids[index] for index in wire_indices.tolist()]
+    def list_sensor_ids(self, wire_indices: Int64Array) -> list[str]:
+        return [self._sensor_ids[index] for index in wire_indices.tolist() if 0 <= index < len(self._sensor_ids)]
 
-    def add_columns(self, columns: Columns, has_times: bool, now_us: int) -> None:
+    def get_row_buffer(self) -> "RowBuffer":
+        """The first call in a process loads the kernels, or compiles them."""
+        if self._rows is None:
+            from gridtwin.client.gateway_arrays import RowBuffer, warm_up_kernels
+
+            warm_up_kernels()
+            self._rows = RowBuffer()
+        return self._rows
+
+    def add_columns(self, columns: "Columns", has_times: bool, now_us: int) -> None:
         """Like `add_reading` for each row. The first invalid row raises its error after all others are added."""
-        indices, times_us, values, qualities = columns
-        has_rules = self._has_rules[indices]
-        if not has_times:
-            is_repeated = np.bincount(indices)[indices] > 1
-            has_rules |= is_repeated | (self._newest_time_view[indices] >= now_us)
-        has_rules |= ~((times_us > 0) & (times_us <= now_us + MAX_CLOCK_LEAD_US) & (np.abs(values) <= MAX_VALUE))
-        has_rules |= qualities.view(np.uint64) >= _UNSYNCHRONIZED
-        if len(rows := (self._is_breaker[indices] > has_rules).nonzero()[0]):
-            has_rules[rows] = values[rows] != values[rows].clip(0, Position.BAD).round()
-        rows = has_rules.nonzero()[0]
-        plain = columns.select_rows(~has_rules) if len(rows) else columns
-        if len(plain.wire_indices):
-            np.maximum.at(self._newest_time_view, plain.wire_indices, plain.event_times_us)
-            self._columns.append(plain)
-            self._column_row_count += len(plain.wire_indices)
-        if len(rows):
-            self._add_rows(columns.select_rows(rows), has_times, now_us)
-
-    def _add_rows(self, columns: Columns, has_times: bool, now_us: int) -> None:
-        first_error = None
-        for index, time_us, value, quality in zip(*(column.tolist() for column in columns), strict=True):
-            sensor_id = self._sensor_ids[index]
-            if self._wire_indices.get(sensor_id) in self._breakers:
-                value = _POSITION_NAMES.get(value, value)
-            try:
-                self.add_reading(sensor_id, value, time_us if has_times else None, quality, now_us)
-            except InvalidInputError as error:
-                first_error = first_error or error
+        rows, end, first_error = self.get_row_buffer(), 0, None
+        while end < len(columns[0]):
+            start, end = rows.append_plain_rows(columns, end, has_times, self._traits, self._newest_time_view, now_us)
+            if start == end:
+                break
+            for index, time_us, value, quality in zip(*(column[start:end].tolist() for column in columns), strict=True):
+                try:
+                    self._add_row(index, value, time_us if has_times else None, quality, now_us)
+                except InvalidInputError as error:
+                    first_error = first_error or error
         if first_error is not None:
             raise first_error
+
+    def _add_row(self, index: int, value: float, event_time_us: int | None, quality: int, now_us: int) -> None:
+        if not 0 <= index < len(self._sensor_ids):
+            raise InvalidInputError(f"sensor_indices has {index}; expected a result of get_sensor_indices")
+        sensor_id = self._sensor_ids[index]
+        is_position = self._wire_indices.get(sensor_id) in self._breakers and value in _POSITION_NAMES
+        self.add_reading(sensor_id, _POSITION_NAMES[value] if is_position else value, event_time_us, quality, now_us)
 
     def add_reading(
         self, sensor_id: str, value: float | str, event_time_us: int | None, quality: int, now_us: int
@@ -240,22 +252,23 @@ class ReadingBuffer:
         """Empty the buffer for a flush that claims (reported_until_us, now_us]. No batch is both recent and old."""
         if not len(self):
             return Flush([], [], [])
-        columns = join_columns(self._columns, [*self._readings, *self._mistimed_readings])
-        invalidations, mistimed_count = self._invalidations, len(self._mistimed_readings)
+        recent_us, max_us = now_us - MAX_READING_AGE_US, now_us + MAX_CLOCK_LEAD_US
+        min_claimed_us = max(min(recent_us, reported_until_us), epoch_start_us - MAX_CLOCK_LEAD_US)
+        readings, mistimed, invalidations = self._readings, self._mistimed_readings, self._invalidations
         self._readings, self._mistimed_readings, self._invalidations = [], [], []
-        self._columns, self._column_row_count = [], 0
-        times_us, recent_us, max_us = columns[1], now_us - MAX_READING_AGE_US, now_us + MAX_CLOCK_LEAD_US
-        is_claimed = times_us >= max(min(recent_us, reported_until_us), epoch_start_us - MAX_CLOCK_LEAD_US)
-        if not mistimed_count and np.count_nonzero(is_claimed) == len(times_us):
-            return Flush([], encode_columns(columns), [])
-        is_claimed[len(times_us) - mistimed_count :] = False
-
-        def select_batches(is_selected: BoolArray) -> list[Batch]:
-            return encode_columns(columns.select_rows(is_selected))
-
-        groups = np.where(is_claimed, -1, np.digitize(times_us, [recent_us, max_us + 1]))
-        unclaimed = [batch for group in range(3) for batch in select_batches(groups == group)]
-        return Flush(encode_columns(join_columns([], invalidations)), select_batches(is_claimed), unclaimed)
+        if self._rows is None:
+            rows = np.array(readings + mistimed, ROW_DTYPE)
+        else:
+            if readings or mistimed:
+                self._rows.append_readings(readings + mistimed)
+            if not mistimed and (result := self._rows.take_batch(min_claimed_us)):
+                return Flush([], [result[0]], [], result[1])
+            rows = self._rows.take_rows()
+        is_claimed = rows["event_time_us"] >= min_claimed_us
+        is_claimed[len(rows) - len(mistimed) :] = False
+        groups = np.where(is_claimed, -1, np.digitize(rows["event_time_us"], [recent_us, max_us + 1]))
+        unclaimed = [batch for group in range(3) for batch in _encode_rows(rows[groups == group])]
+        return Flush(_encode_rows(np.array(invalidations, ROW_DTYPE)), _encode_rows(rows[is_claimed]), unclaimed)
 
     def _create_stamp(self, wire_index: int, now_us: int) -> int:
         """Return the present time, or the next after the sensor's newest reading if that is slightly ahead."""
@@ -331,10 +344,14 @@ class ReadingBuffer:
 
 def _validate_stamp(event_time_us: int | None, quality: int) -> None:
     if event_time_us is not None and not (
-        isinstance(event_time_us, numbers.Integral) and 0 < event_time_us <= MAX_TIME_US
+        isinstance(event_time_us, numbers.Integral) and 0 < event_time_us < MAX_EVENT_TIME_US - MAX_OFFSET_US
     ):
         raise InvalidInputError(
             f"event_time_us={event_time_us!r} is invalid; expected an integer count of microseconds since 1970"
         )
     if not isinstance(quality, numbers.Integral) or not 0 <= quality <= 0xFF:
         raise InvalidInputError(f"quality={quality!r} is invalid; expected a combination of Quality flags")
+
+
+def _encode_rows(rows: RecordArray) -> list[Batch]:
+    return create_batches(*(rows[name] for name in Reading._fields)) if len(rows) else []

@@ -78,12 +78,14 @@ class Iec104Device(PolledDevice, frozen=True, kw_only=True, tag="iec104"):
     port: Port = 2404
     max_interrogation_count: Annotated[int, Meta(ge=1, le=8)] = 1
     """The stations that are interrogated at one time."""
+    acknowledgement_count: Annotated[int, Meta(ge=1, le=32767)] = 8
+    """The standard's w, which must not exceed the device's k."""
 
 
 class Dnp3Device(PolledDevice, frozen=True, kw_only=True, tag="dnp3"):
     port: Port = 20000
     master_address: Annotated[int, Meta(ge=0, le=65519)] = 3
-    event_poll_interval_s: Annotated[float, Meta(ge=0, le=PROBE_INTERVAL_S)] = 0.5
+    event_poll_interval_s: Annotated[float, Meta(ge=0, le=PROBE_INTERVAL_S)] = 0.3
     use_unsolicited: bool = True
 
 

@@ -22,7 +22,7 @@ MAX_DURATION_S = 1e9
 
 
 class DevicePoints:
-    """The caller sets `sensor_index` and `is_breaker` of `points` before the first sample."""
+    """The caller sets `sensor_index`, `is_breaker` and `is_repeated` of `points` before the first sample."""
 
     def __init__(
         self,

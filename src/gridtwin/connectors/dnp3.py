@@ -1,4 +1,4 @@
-"""A DNP3 master (IEEE 1815) on dnp3py's link, transport and application parsers.
+"""A DNP3 master (IEEE 1815) on dnp3py's frame builders, transport function and application parser.
 
 It can send only confirmations and the four requests below. None operates an output or sets the time.
 """
@@ -9,12 +9,11 @@ from dnp3.application.fragment import ResponseFragment, TruncationReason
 from dnp3.application.parser import ParseError, parse_response
 from dnp3.core.flags import IIN
 from dnp3.datalink.builder import build_ack, build_link_status, build_unconfirmed_user_data
-from dnp3.datalink.frame import DataLinkFrame
-from dnp3.datalink.parser import FrameParser
 from dnp3.transport.reassembler import Reassembler, ReassemblyError
 from dnp3.transport.segment import TransportSegment
 
 from gridtwin.connectors.config import Dnp3Device
+from gridtwin.connectors.dnp3_frames import LINK_HEADER, split_frames
 from gridtwin.connectors.dnp3_objects import MAX_FRAGMENT_SIZE, decode_objects, format_address
 from gridtwin.connectors.samples import DeviceError, Sink
 from gridtwin.connectors.schedule import SnapshotSchedule
@@ -29,6 +28,7 @@ CLEAR_RESTART = bytes.fromhex("02 500100 0707 00")
 """Writes 0 to the internal indication 1.7. Without that, the next restart could not be seen."""
 RESPONSE, UNSOLICITED_RESPONSE = 0x81, 0x82
 RESET_LINK, TEST_LINK, CONFIRMED_DATA, UNCONFIRMED_DATA, REQUEST_LINK_STATUS = 0, 2, 3, 4, 9
+_IS_PRIMARY, _FRAME_COUNT_BIT = 0x40, 0x20
 _FIRST_AND_FINAL, _IS_UNSOLICITED = 0xC0, 0x10
 _RESTART, _OVERFLOW = int(IIN.DEVICE_RESTART), int(IIN.EVENT_BUFFER_OVERFLOW)
 _IS_REFUSED = int(IIN.NO_FUNC_CODE_SUPPORT | IIN.OBJECT_UNKNOWN | IIN.PARAMETER_ERROR)
@@ -41,8 +41,8 @@ class Dnp3Session:
         self.skipped_count = 0
         self._device, self._sink = device, sink
         self._timeout_us = round(device.timeout_s * 1e6)
-        self._parser, self._reassembler = FrameParser(), Reassembler(MAX_FRAGMENT_SIZE)
-        self._frame_count_bit: bool | None = None
+        self._input, self._reassembler = b"", Reassembler(MAX_FRAGMENT_SIZE)
+        self._frame_count_bit: int | None = None
         """Of the last confirmed link frame, to recognize its retransmission."""
         self._transport_sequence = self._sequence = 0
         self._request: bytes | None = None
@@ -69,12 +69,12 @@ class Dnp3Session:
         self._send_next_request(now_us)
 
     def receive_data(self, data: bytes, now_us: int) -> None:
-        """dnp3py drops a frame that fails its checksum. The response is then incomplete, or the device repeats it."""
         self._check_timeout(now_us)  # After a pause of this process, the data is of unknown age.
+        frames, self._input = split_frames(self._input + data)
         try:
-            for frame in self._parser.feed(data):
+            for frame in frames:
                 if self._accept_frame(frame) and (
-                    fragment := self._reassembler.add(TransportSegment.from_bytes(frame.user_data))
+                    fragment := self._reassembler.add(TransportSegment.from_bytes(frame[LINK_HEADER.size :]))
                 ):
                     self._handle_fragment(fragment.data, parse_response(fragment.data), now_us)
         except (ParseError, ReassemblyError, ValueError) as error:
@@ -90,19 +90,20 @@ class Dnp3Session:
                 f"completely within timeout_s={self._device.timeout_s:g}"
             )
 
-    def _accept_frame(self, frame: DataLinkFrame) -> bool:
+    def _accept_frame(self, frame: bytes) -> bool:
         """Answer the link layer, and return whether the frame has new user data."""
-        control, addresses = frame.header.control, (self._device.station, self._device.master_address)
-        if (frame.header.source, frame.header.destination) != addresses or not control.prm:
+        control, destination, source = LINK_HEADER.unpack_from(frame)
+        addresses, function = (self._device.station, self._device.master_address), control & 0x0F
+        if (source, destination) != addresses or not control & _IS_PRIMARY:
             return False
-        if control.function_code == REQUEST_LINK_STATUS:
+        if function == REQUEST_LINK_STATUS:
             self.output += build_link_status(*addresses, True).to_bytes()
-        elif control.function_code in (RESET_LINK, TEST_LINK, CONFIRMED_DATA):
+        elif function in (RESET_LINK, TEST_LINK, CONFIRMED_DATA):
             self.output += build_ack(*addresses, True).to_bytes()
-            is_new = control.fcb != self._frame_count_bit
-            self._frame_count_bit = None if control.function_code == RESET_LINK else control.fcb
-            return is_new and control.function_code == CONFIRMED_DATA
-        return control.function_code == UNCONFIRMED_DATA
+            is_new = control & _FRAME_COUNT_BIT != self._frame_count_bit
+            self._frame_count_bit = None if function == RESET_LINK else control & _FRAME_COUNT_BIT
+            return bool(is_new and function == CONFIRMED_DATA)
+        return bool(function == UNCONFIRMED_DATA)
 
     def _handle_fragment(self, data: bytes, response: ResponseFragment, now_us: int) -> None:
         control, function = response.header.control, response.header.function

@@ -70,6 +70,7 @@ class Iec104Session:
             if now_us > time_us + self._timeout_us:
                 self._finish_interrogation(station)
         self._start_interrogations(now_us)
+        self._acknowledge_frames(1)
 
     def receive_data(self, data: bytes, now_us: int) -> None:
         self._check_timeouts(now_us)  # After a pause of this process, the data is of unknown age.
@@ -94,7 +95,10 @@ class Iec104Session:
             self._sink.add_samples(sample_count)
         self._input = data[offset:]
         self._start_interrogations(now_us)
-        if self._acknowledged_sequence != self._receive_sequence:  # At once, since the device's window is unknown.
+        self._acknowledge_frames(self._device.acknowledgement_count)
+
+    def _acknowledge_frames(self, min_count: int) -> None:
+        if (self._receive_sequence - self._acknowledged_sequence) % SEQUENCE_MODULUS >= min_count:
             self._acknowledged_sequence = self._receive_sequence
             self.output += _CONTROL.pack(START, 4, 1, self._receive_sequence << 1)
 

@@ -7,13 +7,14 @@ from typing import cast
 
 import structlog
 
+from gridtwin.client.periodic import call_at_next_period
 from gridtwin.connectors.config import Device
 from gridtwin.connectors.protocols import get_protocol
 from gridtwin.connectors.samples import ALL_STATIONS, DeviceError, Session, Sink
 from gridtwin.model.sensors import Quality
 from gridtwin.model.times import get_monotonic_time_us
 
-TICK_INTERVAL_S = 0.1
+TICK_INTERVAL_S = 0.2
 CONNECT_TIMEOUT_S = 10.0
 MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 0.25, 4.0
 MAX_UNSENT_BYTES = 1 << 16
@@ -35,6 +36,7 @@ class Link(asyncio.Protocol):
         self._transport: asyncio.Transport | None = None
         self._timer: asyncio.TimerHandle | None = None
         self._is_released = asyncio.Event()
+        self._start_s = 0.0
 
     async def run(self) -> None:
         """Keep a connection until cancelled."""
@@ -86,7 +88,7 @@ class Link(asyncio.Protocol):
         self._sink.declare_loss(ALL_STATIONS, Quality.COMMUNICATION_LOST, 0)  # Earlier events are buffered ones.
         create_session = get_protocol(self.device).create_session
         self.session = create_session(self.device, self._stations, self._sink, get_monotonic_time_us())
-        self.error = ""
+        self.error, self._start_s = "", asyncio.get_running_loop().time()
         logger.info("device_connected", device=self.device.name)
         self._handle_tick()
 
@@ -106,7 +108,7 @@ class Link(asyncio.Protocol):
     def _handle_tick(self) -> None:
         session = self.session
         assert session is not None
-        self._timer = asyncio.get_running_loop().call_later(TICK_INTERVAL_S, self._handle_tick)
+        self._timer = call_at_next_period(self._start_s, TICK_INTERVAL_S, self._handle_tick)
         self.skipped_count, session.skipped_count = self.skipped_count + session.skipped_count, 0
         try:
             self._on_tick(session)

@@ -7,7 +7,7 @@ import numpy as np
 
 from gridtwin.arrays import FloatArray, Int64Array, RecordArray
 from gridtwin.connectors.samples import Record
-from gridtwin.jit import compile_inline_kernel, compile_kernel
+from gridtwin.jit import compile_inline_kernel, compile_leaf_kernel
 
 ENTRY_DTYPE = np.dtype(
     [("time_us", "<i8"), ("value", "<f8"), ("next", "<i4"), ("sensor_index", "<u2"), ("quality", "u1")], align=True
@@ -36,11 +36,12 @@ class ReadingQueues:
         self.entries = np.concatenate([self.entries, added], dtype=ENTRY_DTYPE)
         free[FIRST], free[LENGTH] = start, free[LENGTH] + len(added)
 
-    def has_readings(self, gateway_index: int) -> bool:
-        return bool(self.lists.item(gateway_index, LENGTH))
-
-    def take_readings(self, gateway_index: int) -> QueuedReadings:
-        return _take_readings(self.entries, self.lists, gateway_index)
+    def take_readings(self, gateway_index: int) -> QueuedReadings | None:
+        if not (count := self.lists.item(gateway_index, LENGTH)):
+            return None
+        readings = np.empty(count, np.int64), np.empty(count), np.empty(count, np.int64), np.empty(count, np.int64)
+        _take_readings(self.entries, self.lists, gateway_index, *readings)
+        return readings
 
 
 @compile_inline_kernel
@@ -61,17 +62,22 @@ def append_reading(
     lists[gateway, LENGTH] += 1
 
 
-@compile_kernel
-def _take_readings(entries: RecordArray, lists: Int64Array, gateway: int) -> QueuedReadings:
-    count, index = lists[gateway, LENGTH], lists[gateway, FIRST]
-    integers, values = np.empty((3, count), np.int64), np.empty(count, np.float64)
-    for row in range(count):
+@compile_leaf_kernel
+def _take_readings(
+    entries: RecordArray,
+    lists: Int64Array,
+    gateway: int,
+    sensor_indices: Int64Array,
+    values: FloatArray,
+    times_us: Int64Array,
+    qualities: Int64Array,
+) -> None:
+    index = lists[gateway, FIRST]
+    for row in range(len(values)):
         entry = entries[index]
-        integers[0, row], integers[1, row], integers[2, row] = entry["sensor_index"], entry["time_us"], entry["quality"]
-        values[row], index = entry["value"], entry["next"]
-    if count:
-        entries[lists[gateway, LAST]]["next"] = lists[-1, FIRST]
-        lists[-1, FIRST] = lists[gateway, FIRST]
-        lists[-1, LENGTH] += count
-        lists[gateway, LENGTH] = 0
-    return integers[0], values, integers[1], integers[2]
+        sensor_indices[row], values[row] = entry["sensor_index"], entry["value"]
+        times_us[row], qualities[row], index = entry["time_us"], entry["quality"], entry["next"]
+    entries[lists[gateway, LAST]]["next"] = lists[-1, FIRST]
+    lists[-1, FIRST] = lists[gateway, FIRST]
+    lists[-1, LENGTH] += len(values)
+    lists[gateway, LENGTH] = 0

@@ -20,7 +20,7 @@ a flagged reading at the present time, as soon as its last reading may no longer
 import numpy as np
 
 from gridtwin.arrays import Int64Array, RecordArray
-from gridtwin.client.gateway_columns import MAX_VALUE
+from gridtwin.client.gateway_readings import MAX_VALUE
 from gridtwin.connectors.queues import append_reading
 from gridtwin.connectors.samples import HAS_INVALID_TIME, HAS_TIME, IS_POLLED, IS_SUMMER_TIME, Record, SampleKind
 from gridtwin.connectors.time_zones import convert_to_utc
@@ -33,6 +33,8 @@ MAX_EVENT_AGE_US = 3_000_000
 MAX_LEAD_US = MAX_CLOCK_LEAD_US - 100_000
 MIN_REPEAT_INTERVAL_US = 1_000_000
 """An unchanged position is forwarded at most this often, which still keeps a periodic breaker sensor fresh."""
+ON_CHANGE_REPEAT_INTERVAL_US = 30_000_000
+"""The same for a position that the client repeats by itself. It only restores one that the client has flagged."""
 MAX_READINGS_PER_SAMPLE = 3
 MAX_READINGS_PER_VOID = 2
 
@@ -56,6 +58,7 @@ POINT_DTYPE = np.dtype(
         ("newest_quality", "u1"),
         ("event_quality", "u1"),
         ("is_breaker", "?"),
+        ("is_repeated", "?"),  # By the client.
         ("is_inverted", "?"),
         ("is_discrete", "?"),  # By its last sample.
         ("is_polled", "?"),  # A snapshot has contained it.
@@ -128,6 +131,7 @@ def _forward_sample(
             append_reading(entries, lists, point, time_us, value, quality)
             return LATE
         min_interval_us = MIN_REPEAT_INTERVAL_US if point["is_discrete"] or is_unusable else 1
+        min_interval_us = ON_CHANGE_REPEAT_INTERVAL_US if point["is_repeated"] else min_interval_us
         if time_us < point["reported_us"] + min_interval_us:
             return UNCHANGED
     _report_present(entries, lists, point, time_us, value, quality)

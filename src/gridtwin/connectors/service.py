@@ -29,9 +29,13 @@ from gridtwin.runtime.logs import configure_logging
 from gridtwin.runtime.process import freeze_heap, raise_open_file_limit
 from gridtwin.runtime.profile import ConnectionProfile, load_gateway_profiles, load_profile
 
-EXPIRY_TICK_COUNT = 5
+EXPIRY_TICK_COUNT = 2
+SETTLING_TICK_COUNT = 10
+"""Late samples are normal at the start of a connection, when the device empties its buffer."""
 WARNING_INTERVAL_S = 60.0
 SENSOR_TABLE_TIMEOUT_S = 10.0
+LINK_START_INTERVAL_S = 0.004
+"""Spreads the devices' polls over time."""
 MAX_STARTING_COUNT = 16
 """Gateways that connect to the cluster at one time."""
 
@@ -48,6 +52,7 @@ class DeviceReader:
         self._gateway_ids = point_list.gateway_ids
         self._tick_count = self._mistimed_count = 0
         self._next_warning_s = 0.0
+        self._session: Session | None = None
 
     def set_blocked(self, gateway_id: str, is_blocked: bool) -> None:
         """While any of its gateways takes no readings, the device keeps its events."""
@@ -61,14 +66,16 @@ class DeviceReader:
         if points.needs_snapshot:
             points.needs_snapshot = False
             session.request_snapshot()
-        self._tick_count += 1
+        self._tick_count, self._session = self._tick_count + 1 if session is self._session else 1, session
         if self._tick_count % EXPIRY_TICK_COUNT:
             return
         if points.expire_points():
             gateway_ids = [self._gateway_ids[index] for index in points.gateway_indices[points.groups["was_frozen"]]]
             logger.warning("values_frozen", device=name, gateway_ids=gateway_ids[:10], option="max_unchanged_s")
         count = points.outcome_counts.item(rules.MISTIMED) + points.outcome_counts.item(rules.LATE)
-        if count > self._mistimed_count and time.monotonic() >= self._next_warning_s:
+        if self._tick_count < SETTLING_TICK_COUNT:
+            self._mistimed_count = count
+        elif count > self._mistimed_count and time.monotonic() >= self._next_warning_s:
             logger.warning("samples_late_or_mistimed", device=name, count=count - self._mistimed_count)
             self._mistimed_count, self._next_warning_s = count, time.monotonic() + WARNING_INTERVAL_S
 
@@ -106,8 +113,7 @@ class LogicalGateway:
             self._map_sensors()
 
     def report_queue(self) -> None:
-        while self._refused_readings is not None or self._queues.has_readings(self._index):
-            readings = self._refused_readings or self._queues.take_readings(self._index)
+        while readings := self._refused_readings or self._queues.take_readings(self._index):
             try:
                 self.client.report_arrays(*readings)
             except UnavailableError:
@@ -124,19 +130,24 @@ class LogicalGateway:
             reader.set_blocked(self.client.gateway_id, readings is not None)
 
     def _map_sensors(self) -> None:
-        breaker_ids = set(self.client.breaker_ids)
+        breaker_ids, repeated_ids = set(self.client.breaker_ids), set(self.client.repeated_ids)
         for reader in self._readers:
             points = reader.points.points
             rows = np.flatnonzero(points["gateway_index"] == self._index)
             sensor_ids = [name.decode() for name in reader.points.sensor_ids[rows].tolist()]
             try:
-                points["sensor_index"][rows] = self.client.get_sensor_indices(sensor_ids)
+                indices = self.client.get_sensor_indices(sensor_ids).tolist()
             except InvalidInputError as error:
                 raise InvalidInputError(f"the point list has gateway_id={self.client.gateway_id!r}: {error}") from error
-            is_breaker = [sensor_id in breaker_ids for sensor_id in sensor_ids]
-            if self._is_mapped and points["is_breaker"][rows].tolist() != is_breaker:
-                reader.link.disconnect("a model change has redefined its sensors")
-            points["is_breaker"][rows] = is_breaker
+            columns = {
+                "sensor_index": indices,
+                "is_breaker": [sensor_id in breaker_ids for sensor_id in sensor_ids],
+                "is_repeated": [sensor_id in repeated_ids for sensor_id in sensor_ids],
+            }
+            for name, column in columns.items():
+                if points[name][rows].tolist() != column:
+                    reader.link.disconnect("a model change has redefined its sensors")
+                    points[name][rows] = column
         self._is_mapped = True
 
     def _handle_connection(self) -> None:
@@ -165,8 +176,7 @@ class GatewayService:
         try:
             await self._start_gateways()
             for index, reader in enumerate(self.readers):
-                delay_s = self._config.flush_interval_s * index / len(self.readers)
-                tasks.append(asyncio.create_task(self._run_link(reader.link, delay_s)))
+                tasks.append(asyncio.create_task(self._run_link(reader.link, index * LINK_START_INTERVAL_S)))
             yield
         finally:
             for task in tasks:

@@ -1,0 +1,160 @@
+"""The service, with real ingest servers and the simulator's outstation, and the command that inspects devices."""
+
+import asyncio
+import contextlib
+import re
+import sys
+
+import numpy as np
+import pytest
+from cryptography import x509
+from prometheus_client import generate_latest
+
+from gridtwin.connectors.config import GatewayConfig, Iec104Device
+from gridtwin.connectors.metrics import ServiceCollector
+from gridtwin.connectors.point_list import parse_point_list
+from gridtwin.connectors.service import GatewayService
+from gridtwin.connectors.warmup import warm_up_kernels
+from gridtwin.errors import InvalidInputError
+from gridtwin.model.times import get_system_time_us
+from gridtwin.runtime.authority import create_authority
+from gridtwin.runtime.profile import ConnectionProfile
+from gridtwin.runtime.secret_paths import SecretPaths
+from gridtwin.simulator.outstation import Outstation
+from tests.connectors.devices import ADDRESSES, Peer
+from tests.ingest.harness import start_shard, wait_until
+from tests.telemetry.support import CLOSED, OPEN
+
+POINTS = "sensor_id,gateway_id,station,address\ncb-change,gw-a,1,1\ncb-second,gw-b,2,1\n"
+
+
+@pytest.fixture
+async def shard(tmp_path):
+    warm_up_kernels()
+    async with start_shard(tmp_path) as running_shard:
+        yield running_shard
+
+
+@contextlib.asynccontextmanager
+async def run_front_end(shard, points=POINTS):
+    """Yield a service, and the outstation whose two stations it reports as two gateways."""
+    outstation = Outstation({station: np.array([True]) for station in (1, 2)})
+    for station in (1, 2):
+        set_position(outstation, station, CLOSED)
+    async with await outstation.listen(0) as server:
+        device = Iec104Device(name="front-end", host="127.0.0.1", port=server.sockets[0].getsockname()[1])
+        config = GatewayConfig(devices=[device], spool_directory=str(shard.spool_directory))
+        profiles = {
+            name: ConnectionProfile(tuple(shard.addresses), shard.get_credential(name)) for name in ("gw-a", "gw-b")
+        }
+        service = GatewayService(config, parse_point_list(points.encode(), [device]), profiles)
+        async with service.run():
+            yield service, outstation
+
+
+def set_position(outstation, station, position):
+    outstation.publish_values(station, np.array([0]), position, get_system_time_us())
+
+
+async def wait_for_position(shard, sensor_id, expected):
+    """None stands for a flagged reading."""
+
+    def has_position():
+        readings = shard.read_readings(sensor_id)
+        return len(readings) and (None if readings["quality"][-1] else readings["value"][-1]) == expected
+
+    await wait_until(has_position)
+
+
+async def test_one_link_feeds_two_gateways_and_a_stop_voids_both(shard):
+    async with run_front_end(shard) as (service, outstation):
+        await wait_for_position(shard, "cb-second", CLOSED)
+        outstation.mark_not_topical(2)
+        set_position(outstation, 1, OPEN)
+        await wait_for_position(shard, "cb-change", OPEN)
+        await wait_for_position(shard, "cb-second", None)
+        metrics = generate_latest(ServiceCollector(service)).decode()
+        assert 'gridtwin_field_device_points{device="front-end"} 2.0' in metrics
+        assert 'gridtwin_field_gateway_acknowledged_readings_total{gateway="gw-b"}' in metrics
+    async with shard.create_client(spool_directory=shard.spool_directory / "gw-a.gateway") as client:
+        await client.drain()
+    await wait_for_position(shard, "cb-change", None)
+
+
+async def test_readings_that_the_client_refuses_are_kept_and_the_device_waits(shard):
+    async with run_front_end(shard) as (service, outstation):
+        await wait_for_position(shard, "cb-change", CLOSED)
+        client, link = service.gateways[0].client, service.readers[0].link
+        client._max_buffered_bytes = -1
+        set_position(outstation, 1, OPEN)
+        await wait_until(lambda: link.is_suspended and link.session is None)
+        set_position(outstation, 1, CLOSED)
+        client._max_buffered_bytes = 1 << 20
+        await wait_until(lambda: OPEN in shard.read_values("cb-change"))
+        await wait_for_position(shard, "cb-change", CLOSED)
+
+
+async def test_a_gap_of_the_client_makes_the_device_report_again(shard):
+    async with run_front_end(shard) as (service, outstation):
+        await wait_for_position(shard, "cb-change", CLOSED)
+        outstation._stations[1]["value"] = OPEN  # Without an event.
+        session = service.readers[0].link.session
+        service.gateways[0].client._announce_gap()
+        await wait_until(lambda: service.readers[0].link.session is not session)
+        await wait_for_position(shard, "cb-change", OPEN)
+        assert shard.read_readings("cb-change")["quality"].any()
+
+
+async def test_a_sensor_of_another_gateway_is_refused_at_the_start(shard):
+    with pytest.raises(InvalidInputError, match="gateway_id='gw-a': sensor_id='cb-second'"):
+        async with run_front_end(shard, POINTS.replace("gw-b", "gw-a")):
+            pass
+
+
+def write_certificates(directory):
+    authority = create_authority(paths := SecretPaths(directory))
+    (directory / "ca.crt").write_bytes(paths.ca_certificate.read_bytes())
+    for name in ("device", "gateway"):
+        subject = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, name)])
+        for block in re.findall(
+            rb"-----BEGIN.*?-----END[^\n]*\n", authority.issue_certificate(subject, ["rtu.test"])[1], re.DOTALL
+        ):
+            (directory / f"{name}.{'key' if b'PRIVATE KEY' in block else 'crt'}").write_bytes(block)
+
+
+async def inspect_peer(directory, protocol, options="", tls_directory=""):
+    """Return the exit status and the words of each line."""
+    warm_up_kernels()
+    addresses = ADDRESSES[protocol]
+    (directory / "points.csv").write_text(
+        f"sensor_id,gateway_id,address,scale,invert\nv,g,{addresses[0]},0.5,\ncb,g,{addresses[7]},,yes\n"
+    )
+    async with Peer(protocol, tls_directory) as peer:
+        await peer.apply_states([([220, 2, 3, 4, 5, 6, 7], [True, True, True])])
+        (directory / "gateway.toml").write_text(
+            f'points = "points.csv"\n[[devices]]\nname = "d"\nprotocol = "{protocol}"\nhost = "127.0.0.1"\n'
+            f"port = {peer.port}\ntimeout_s = 3\n{options}"
+        )
+        command = sys.executable, "-m", "gridtwin", "gateway", "inspect", directory / "gateway.toml"
+        process = await asyncio.create_subprocess_exec(*command, stdout=asyncio.subprocess.PIPE)
+        output = (await process.communicate())[0].decode()
+    return process.returncode, [line.split() for line in output.splitlines()]
+
+
+@pytest.mark.parametrize("protocol", ADDRESSES)
+async def test_inspect_shows_values_and_unmapped_points_over_tls_where_the_protocol_has_it(tmp_path, protocol):
+    write_certificates(tmp_path)
+    tls = 'tls = { ca_certificate = "ca.crt", certificate = "gateway.crt", key = "gateway.key", server_name = "rtu.test" }'
+    status, lines = await inspect_peer(tmp_path, protocol, *(() if protocol == "c37118" else (tls, str(tmp_path))))
+    ends = {line[1]: line[-2:] for line in lines[2:]}
+    assert status == 0, lines
+    assert (ends[ADDRESSES[protocol][0]], ends[ADDRESSES[protocol][7]]) == (["v", "110"], ["cb", "open"])
+    assert ends[ADDRESSES[protocol][1]][-1] == "(unmapped)"
+
+
+async def test_a_certificate_for_another_name_is_refused(tmp_path):
+    write_certificates(tmp_path)
+    tls = 'tls = { ca_certificate = "ca.crt", certificate = "gateway.crt", key = "gateway.key" }'
+    status, lines = await inspect_peer(tmp_path, "dnp3", tls, str(tmp_path))
+    assert status == 1
+    assert "mismatch" in " ".join(lines[-1])
