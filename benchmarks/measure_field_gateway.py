@@ -196,7 +196,7 @@ def serve_devices(options):
 
 
 def trace_delays(service, delays_us):
-    """Record for each batch how long the first sample in it took from its device time, or else its arrival, to the socket."""
+    """Record for each batch the time from its first sample's device time, or else arrival, to its transmission."""
     first_arrivals_us = np.zeros(len(service.gateways), np.int64)
     for reader in service.readers:
         (index,) = reader.points.gateway_indices.tolist()

@@ -7,6 +7,7 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 
 | Note | Subject |
 |---|---|
+| [field-protocols](field-protocols.md) | Reading IEC 104, DNP3 and C37.118 devices: freshness rules and speed |
 | [gateway-port](gateway-port.md) | The CPU cost of 60,000 batches per second over TLS |
 | [admission-control](admission-control.md) | Refusing overload, and giving replay only spare capacity |
 | [reported-intervals](reported-intervals.md) | Why a batch claims an interval of event time instead of a sequence number |

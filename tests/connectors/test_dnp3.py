@@ -137,6 +137,11 @@ def test_a_repeated_unsolicited_response_is_confirmed_and_not_applied(outstation
     assert [reading.value for reading in outstation.list_readings("cb")] == [CLOSED, OPEN, CLOSED]
 
 
+def test_announced_events_are_read_at_once_but_a_stuck_announcement_causes_no_loop(outstation):
+    assert outstation.respond(HAS_OPENED, 0x02) == [READ_EVENTS]
+    assert outstation.respond(b"", 0x02) == []
+
+
 def test_an_unknown_object_among_events_is_a_loss(outstation):
     assert outstation.respond(bytes.fromhex("630117 01 00 00") + HAS_OPENED) == [READ_ALL]
     assert outstation.get_value("cb") is None

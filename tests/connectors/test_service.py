@@ -25,6 +25,7 @@ from tests.connectors.devices import ADDRESSES, Peer
 from tests.ingest.harness import start_shard, wait_until
 from tests.telemetry.support import CLOSED, OPEN
 
+TLS_OPTIONS = '[devices.tls]\nca_certificate = "ca.crt"\ncertificate = "gateway.crt"\nkey = "gateway.key"\n'
 POINTS = "sensor_id,gateway_id,station,address\ncb-change,gw-a,1,1\ncb-second,gw-b,2,1\n"
 
 
@@ -144,7 +145,7 @@ async def inspect_peer(directory, protocol, options="", tls_directory=""):
 @pytest.mark.parametrize("protocol", ADDRESSES)
 async def test_inspect_shows_values_and_unmapped_points_over_tls_where_the_protocol_has_it(tmp_path, protocol):
     write_certificates(tmp_path)
-    tls = 'tls = { ca_certificate = "ca.crt", certificate = "gateway.crt", key = "gateway.key", server_name = "rtu.test" }'
+    tls = TLS_OPTIONS + 'server_name = "rtu.test"'
     status, lines = await inspect_peer(tmp_path, protocol, *(() if protocol == "c37118" else (tls, str(tmp_path))))
     ends = {line[1]: line[-2:] for line in lines[2:]}
     assert status == 0, lines
@@ -154,7 +155,6 @@ async def test_inspect_shows_values_and_unmapped_points_over_tls_where_the_proto
 
 async def test_a_certificate_for_another_name_is_refused(tmp_path):
     write_certificates(tmp_path)
-    tls = 'tls = { ca_certificate = "ca.crt", certificate = "gateway.crt", key = "gateway.key" }'
-    status, lines = await inspect_peer(tmp_path, "dnp3", tls, str(tmp_path))
+    status, lines = await inspect_peer(tmp_path, "dnp3", TLS_OPTIONS, str(tmp_path))
     assert status == 1
     assert "mismatch" in " ".join(lines[-1])

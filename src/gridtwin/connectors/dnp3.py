@@ -31,6 +31,7 @@ RESET_LINK, TEST_LINK, CONFIRMED_DATA, UNCONFIRMED_DATA, REQUEST_LINK_STATUS = 0
 _IS_PRIMARY, _FRAME_COUNT_BIT = 0x40, 0x20
 _FIRST_AND_FINAL, _IS_UNSOLICITED = 0xC0, 0x10
 _RESTART, _OVERFLOW = int(IIN.DEVICE_RESTART), int(IIN.EVENT_BUFFER_OVERFLOW)
+_HAS_EVENTS = int(IIN.CLASS_1_EVENTS | IIN.CLASS_2_EVENTS | IIN.CLASS_3_EVENTS)
 _IS_REFUSED = int(IIN.NO_FUNC_CODE_SUPPORT | IIN.OBJECT_UNKNOWN | IIN.PARAMETER_ERROR)
 
 
@@ -53,6 +54,8 @@ class Dnp3Session:
         self._last_unsolicited = b""
         self._schedule = SnapshotSchedule(device.poll_interval_s)
         self._indications = 0
+        self._has_backlog = False
+        """The last response had values, and announced more events."""
         self._has_lost_events = False
         """Since the last complete integrity poll."""
         self._setup_requests = [ENABLE_UNSOLICITED] if device.use_unsolicited else []
@@ -145,6 +148,7 @@ class Dnp3Session:
             self._sink.declare_loss(device.station, cause, now_us - self.confirmed_us)
         if indications & _OVERFLOW or (has_loss and not (is_snapshot and response.header.control.fir)):
             self.request_snapshot()
+        self._has_backlog = bool(sample_count and indications & _HAS_EVENTS)
         if sample_count:
             self._sink.add_samples(sample_count)
 
@@ -167,7 +171,11 @@ class Dnp3Session:
         elif self._schedule.take_turn(now_us):
             self._request = READ_ALL
             self._sink.begin_snapshot(self._device.station)
-        elif self._setup_requests or now_us >= self.confirmed_us + self._device.event_poll_interval_s * 1e6:
+        elif (
+            self._setup_requests
+            or self._has_backlog
+            or now_us >= self.confirmed_us + self._device.event_poll_interval_s * 1e6
+        ):
             self._request = READ_EVENTS
         else:
             return

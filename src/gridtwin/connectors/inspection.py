@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import re
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -9,7 +10,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from gridtwin.arrays import RecordArray
 from gridtwin.connectors.config import Device, load_gateway_config
 from gridtwin.connectors.device_points import DevicePoints
 from gridtwin.connectors.link import Link
@@ -57,20 +57,18 @@ class _Recorder:
 
     def __init__(self, device: Device, point_list: PointList) -> None:
         self._mapping = DevicePoints(device, point_list, ReadingQueues(0))
-        self._samples: dict[int, RecordArray] = {}
-        self._ages: dict[int, str] = {}
+        self._samples: dict[int, tuple[int, int, float, int, int, int]] = {}
+        self._times: dict[int, tuple[int, int, int]] = {}
+        """The time, the flags and the arrival of each point's last sample that had a time."""
         self._session: Session | None = None
         self.link = Link(device, self._mapping.stations, self, self._keep_session)
 
     def add_samples(self, count: int) -> None:
-        now_us, offsets = get_system_time_us(), list_offsets(self.link.device.get_time_zone())
-        for sample in SAMPLES[:count].copy():
-            key, local_us, _, _, _, flags = sample.item()
-            self._samples[key] = sample
-            if flags & HAS_TIME:
-                time_us = convert_to_utc(offsets, local_us, bool(flags & IS_SUMMER_TIME), now_us)
-                is_valid = time_us and not flags & HAS_INVALID_TIME
-                self._ages[key] = f"{(now_us - time_us) / 1e6:.3f}" if is_valid else "invalid"
+        samples = SAMPLES[:count]
+        self._samples.update(zip(samples["key"].tolist(), samples.tolist(), strict=True))
+        timed = samples[samples["flags"] & HAS_TIME != 0]
+        times = zip(timed["time_us"].tolist(), timed["flags"].tolist(), itertools.repeat(get_system_time_us()))
+        self._times.update(zip(timed["key"].tolist(), times, strict=True))
 
     def begin_snapshot(self, station: int) -> None: ...
 
@@ -94,18 +92,20 @@ class _Recorder:
             error = "no value has arrived; check `station`" if self._session else f"{link.device.host} does not answer"
         return DeviceReport(link.device.name, points, unmapped_count, missing_ids, link.skipped_count, error)
 
+    def _format_age(self, key: int) -> str:
+        if key not in self._times:
+            return ""
+        (local_us, flags, arrival_us), offsets = self._times[key], list_offsets(self.link.device.get_time_zone())
+        time_us = convert_to_utc(offsets, local_us, bool(flags & IS_SUMMER_TIME), arrival_us)
+        return f"{(arrival_us - time_us) / 1e6:.3f}" if time_us and not flags & HAS_INVALID_TIME else "invalid"
+
     def _describe_point(self, key: int) -> Iterator[PointReport]:
         assert self._session is not None
-        _, _, raw_value, kind, quality, _ = self._samples[key].item()
+        _, _, raw_value, kind, quality, _ = self._samples[key]
         quality_text = (Quality(quality).name or "good").lower()
         raw_text = Position(int(raw_value)).name.lower() if kind == SampleKind.DOUBLE else f"{raw_value:.7g}"
-        fields = (
-            str(split_key(key)[0]),
-            self._session.format_address(key),
-            raw_text,
-            quality_text,
-            self._ages.get(key, ""),
-        )
+        address = self._session.format_address(key)
+        fields = str(split_key(key)[0]), address, raw_text, quality_text, self._format_age(key)
         rows = range(*np.searchsorted(self._mapping.keys, [key, key + 1]))
         if not rows:
             yield PointReport(*fields, "", "")
@@ -128,7 +128,6 @@ def inspect_devices(config_path: Path, names: Sequence[str], duration_s: float) 
         point_list = read_point_list(Path(config.points), config.devices)
     recorders = [_Recorder(device, point_list) for device in config.devices if device.name in names or not names]
     warm_up_kernels()
-    convert_to_utc(list_offsets("UTC"), 1, False, 1)
 
     async def record_samples() -> None:
         with contextlib.suppress(TimeoutError):

@@ -20,6 +20,7 @@ _ALIASES = {
     "station": "common_address|ca|asdu|id_?code",
     "scale": "factor|gain|multiplier",
     "invert": "inversion|inverted|inverse|negated?",
+    "site": "substation",  # It is ignored, and no misspelling of `station`.
 }
 _BOOLEANS = dict.fromkeys(("", "0", "no", "false"), 0) | dict.fromkeys(("1", "yes", "true"), 1)
 

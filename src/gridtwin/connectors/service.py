@@ -33,6 +33,7 @@ EXPIRY_TICK_COUNT = 2
 SETTLING_TICK_COUNT = 10
 """Late samples are normal at the start of a connection, when the device empties its buffer."""
 WARNING_INTERVAL_S = 60.0
+CLUSTER_CHECK_INTERVAL_S = 5.0
 SENSOR_TABLE_TIMEOUT_S = 10.0
 LINK_START_INTERVAL_S = 0.004
 """Spreads the devices' polls over time."""
@@ -112,6 +113,16 @@ class LogicalGateway:
                 await client.wait_until_connected(SENSOR_TABLE_TIMEOUT_S)
             self._map_sensors()
 
+    async def close(self) -> None:
+        try:
+            self.report_queue()
+        finally:
+            await self.client.close()
+        if self._refused_readings is not None:
+            raise UnavailableError(
+                f"readings of gateway_id={self.client.gateway_id!r} could be neither sent nor spooled"
+            )
+
     def report_queue(self) -> None:
         while readings := self._refused_readings or self._queues.take_readings(self._index):
             try:
@@ -182,19 +193,24 @@ class GatewayService:
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
-            results = await asyncio.gather(*map(self._close_gateway, self.gateways), return_exceptions=True)
+            results = await asyncio.gather(*map(LogicalGateway.close, self.gateways), return_exceptions=True)
             if error := next(filter(None, results), None):
                 raise error
+
+    async def log_cluster_errors(self) -> None:
+        """Run until cancelled."""
+        logged_error = ""
+        while True:
+            await asyncio.sleep(CLUSTER_CHECK_INTERVAL_S)
+            clients = [gateway.client for gateway in self.gateways if not gateway.client.is_connected]
+            error = str(clients[0].connection_error or "") if clients else ""
+            if error and error != logged_error:
+                logger.warning("cluster_unreachable", count=len(clients), gateway_id=clients[0].gateway_id, cause=error)
+            logged_error = error
 
     async def _run_link(self, link: Link, delay_s: float) -> None:
         await asyncio.sleep(delay_s)
         await link.run()
-
-    async def _close_gateway(self, gateway: LogicalGateway) -> None:
-        try:
-            gateway.report_queue()
-        finally:
-            await gateway.client.close()
 
     async def _start_gateways(self) -> None:
         gateway_ids, limit = self._point_list.gateway_ids, asyncio.Semaphore(MAX_STARTING_COUNT)
@@ -253,7 +269,7 @@ def run_service(config_path: Path) -> None:
             async with service.run():
                 freeze_heap()
                 logger.info("gateway_started", device_count=len(service.readers), gateway_count=len(service.gateways))
-                await asyncio.Event().wait()
+                await service.log_cluster_errors()
 
     configure_logging("gateway")
     raise_open_file_limit()
