@@ -1,0 +1,82 @@
+# Reading field devices
+
+No real device could feed gridtwin: each gateway needed its own program, and `GatewayClient.report` took 94,000 points per CPU second.
+`connectors/` now reads IEC 60870-5-104, DNP3 and IEEE C37.118.2. [docs/devices.md](../docs/devices.md) is the manual.
+
+```
+socket -> Link -> session (no I/O) -> SAMPLES -> rules (one kernel) -> a queue per gateway -> on_flush -> report_arrays -> batch
+```
+
+## Libraries
+
+| Protocol | Choice | Why |
+|---|---|---|
+| IEC 104 | Own session and kernel | c104 is GPL. hat-drivers decodes 44,000 points a second and pins an aiohttp that conflicts with ours. |
+| C37.118 | Own session and kernel | pyc37 decodes 135,000, and has no CFG-3 |
+| DNP3 | dnp3py's builders, transport function, object layouts and application parser; own session, link parser and object kernel | Its master does its own I/O, has no TLS, makes an object of each point, and can operate outputs |
+| ICCP | Left out | No independent server exists to test against |
+
+The tests' devices are lib60870 (c104), opendnp3 (yadnp3) and pyc37. None of them produces CFG-3 or DNP3 events with times in these bindings, so
+those are tested on hand-written frames only. The sign of the CFG-3 angle adjustment (subtracted) follows Wireshark's dissector.
+
+## Freshness
+
+The cluster trusts an on-change sensor for as long as its gateway claims time, and the client repeats its position. A gateway that only
+forwarded values would therefore keep a breaker trusted behind a dead link forever. `rules.py` has the numbered rules. The choices behind them:
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How to express a loss | A flagged reading for each point, dated back to the device's last answer, and another at the present | `report_gap`: it voids the other devices of that gateway too, and does not end a periodic sensor's 5 s |
+| Proof that a link is alive | A round trip every second, with a timeout of at most 3 s | The standard's t3 and t1 find a dead link after 35 s. Incoming data proves nothing: it may be a backlog. |
+| Keeping periodic sensors fresh | Poll every 2 s by default | Repeating the last value on a timer invents readings. The default also bounds an IEC 104 overflow, which has no indication. |
+| A buffered position | Stored as good at its time, and flagged 1 µs later | Trusting it until the next event is wrong if the buffer overflowed. The cost: past states inside an outage have no position. |
+| An event and a poll that disagree | Void, and poll again | Either can be the older one: a poll's answer can overtake queued events, and an event can overtake a long answer |
+| A trip whose time is a little before the last poll's arrival | Moved to 1 µs after that reading | With its own time the cluster would keep the poll's position |
+| A polled analog value with an old time | Keeps that time | Stamping it on arrival makes a front end's dead station fresh |
+| PMU channels | By name | By index, a reordered configuration gives a sensor another's values |
+| CFG-2 or CFG-3 | Configured | A fallback after a timeout would change the scale from one connection to the next |
+| Acknowledging the device | On receipt | After the cluster's acknowledgement, a window of 12 frames would allow 120 frames a second |
+
+**A wrong guess.** Interrogation answers have no times in the standard, so the first design expected none. c104 sends each point's time of last change. A steady
+value from such a device looks exactly like a front end's stale one. It stays unknown, and `use_device_time = false` is the remedy. The first
+design also left the breakers of such a station trusted while its analog values aged; rule 9 now freezes the group after 4 s.
+
+**What cannot be decided.** A front end that repeats a dead station without a time or a flag equals a quiet station. After 30 s without any change the
+group is frozen; a shorter limit would make quiet stations with deadbands unknown. Until then only the estimator's tests protect.
+
+## Speed
+
+The limit for a point is its memory traffic: about 15 bytes in, a state row of 112 bytes, and three copies of 24 bytes, so some 30 ns from the
+second-level cache. The limit for a read or a flush is its system calls, about 10 µs each on this machine. `experiments/measure_field_kernels.py`, in ns per point:
+
+| Decode | Rules | Dequeue | Buffer | Encode | Sum | Buffer and encode by single reports |
+|---|---|---|---|---|---|---|
+| 24 | 39 | 8 | 11 | 8 | 90 | 5,400 |
+
+So points are no longer the cost; reads and flushes are. `benchmarks/measure_field_gateway.py` measures from the socket to the acknowledgement of real log
+nodes. Each figure is one run of 10 s, with the gateway on one core of a machine whose other 29 were busy. The delay is from the device's time to the batch's
+transmission, less the flush interval.
+
+| Protocol | Devices, gateways | Acknowledged per s | Cores | Per CPU second | Added delay, p99 |
+|---|---|---|---|---|---|
+| IEC 104, 16 objects a message | 1, 50 | 500,000 | 0.36 | 1,400,000 | Loop lag 1.3 ms |
+| IEC 104, 1 object a message | 1, 50 | 34,000, limited by the window of 12 | 0.26 | 128,000 | Loop lag 1.2 ms |
+| IEC 104 | 500, 50 | 101,000 | 0.47 | 213,000 | 1.5 ms |
+| IEC 104, flushes every 0.2 s | 500, 500 | 51,000 | 0.69 | 74,000 | 2.6 ms |
+| IEC 104 | 500, 500 | 51,000 | 0.92 to 0.98 | 55,000 | **Loop lag 30 to 99 ms** |
+| C37.118, 450 phasors a frame | 20, 20 | 500,000 | 0.28 | 1,770,000 | 0.2 ms |
+| C37.118, 10 phasors a frame | 500, 50 | 500,000 | 0.80 | 624,000 | 2.4 ms |
+| DNP3, integrity polls | 5, 50 | 108,000, beside 204,000 unmapped | 0.53 | 205,000 | Loop lag 1.5 ms |
+| DNP3, flushes every 0.2 s | 500, 500 | 22,000 | 0.74 | 30,000 | Loop lag 5.5 ms |
+
+| Change | Gain |
+|---|---|
+| The DNP3 link layer as a kernel. dnp3py's checksums took 70% of the time. | 51,000 to 153,000 per CPU second, with the next row |
+| `report_arrays` in two kernels instead of about 40 NumPy calls, and unchanged on-change positions not forwarded | IEC 104 with 50 gateways: 1.09 to 1.39 million. With 500, the loop lag fell from 130 to 170 ms to about 40, at a lower rate. |
+| Timers that keep their phase; acknowledging every 8 frames; no arrays returned from kernels (5% of the time, to box their types) | No measurable change of CPU with 500 gateways; the core stayed full |
+
+**What remains.** A logical gateway costs about 150 µs per flush in a process with 500, three times what it costs when its objects are in the cache.
+The profile is flat: the client's flush, stamp, verdict and write take 50%, its acknowledgements 9%, its ticker 7%, and the links' ticks 12%. No function has over 6%.
+A further factor needs one flush for all gateways of a process, with clocks and stamps in arrays, or one connection for many gateways.
+
+A first latency figure of 4 ms for 500 gateways was wrong: it counted from the socket's read, and so hid the time in the socket.
