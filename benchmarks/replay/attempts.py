@@ -15,6 +15,7 @@ retain_freed_memory()
 import argparse  # noqa: E402
 import asyncio  # noqa: E402
 import cProfile  # noqa: E402
+import gc  # noqa: E402
 import pickle  # noqa: E402
 import pstats  # noqa: E402
 import sys  # noqa: E402
@@ -130,6 +131,10 @@ def replay_frames(options):
     system, start_us, attempts = pickle.loads(options.path.read_bytes())
     estimators = [Estimator(system) for _ in range(options.worker_count)]
     area_worker, profile = assign_areas(system.partition, options.worker_count), cProfile.Profile()
+    for index, estimator in enumerate(estimators):
+        estimator.prepare_searches(np.flatnonzero(area_worker == index))
+    gc.freeze()
+    worker_cpu_s = []
     rows, digests, cells, previous_us = [], [], [], attempts[0][0]
     for as_of_us, frames in attempts[: options.attempt_count]:
         start_s = time.thread_time()
@@ -146,11 +151,15 @@ def replay_frames(options):
             cells.append(collect_cells(states))
         if as_of_us >= start_us:
             cpu_s = [exchange.cpu_s for exchange in exchanges]
+            worker_cpu_s.append(cpu_s)
             path_s = max(exchange.cpu_s + exchange.wait_s for exchange in exchanges)
             rows.append((np.mean(cpu_s), max(cpu_s), path_s, search_s / len(cpu_s), estimators[0].round_count / 1e3))
     names = "mean_worker_ms", "slowest_worker_ms", "critical_path_ms", "search_ms", "rounds"
     for name, values in zip(names, 1e3 * np.transpose(rows), strict=True):
         print(f"{name}: mean {values.mean():.2f}, p50/p90/max", *np.percentile(values, [50, 90, 100]).round(1))
+    print(
+        "each worker's mean:", *(1e3 * np.mean(worker_cpu_s, axis=0)).round(1), "with areas", *np.bincount(area_worker)
+    )
     print("digest:", xxh3_64("".join(digests).encode()).hexdigest())
     if options.digests:
         options.digests.write_text("\n".join(digests) + "\n")

@@ -55,6 +55,6 @@ def test_python_calls_no_helper_in_attempts_searches_and_checkpoints():
             run_faults(timeline)
     finally:
         sys.setprofile(profiler)
-    assert {"multiply_covariance", "has_dropped"} <= {name for _, name in helpers}
+    assert {"compute_probe", "has_dropped"} <= {name for _, name in helpers}
     assert {"is_tap_critical", "encode_checkpoint", "advance_search"} <= {name for _, name in called}
     assert not helpers & called

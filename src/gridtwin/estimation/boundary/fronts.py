@@ -3,6 +3,8 @@
 import math
 from typing import NamedTuple
 
+import numpy as np
+
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray
 from gridtwin.estimation.compilation import (
     compile_allocating,
@@ -14,10 +16,13 @@ from gridtwin.estimation.compilation import (
 from gridtwin.estimation.network.layout import PROBE_COUNT, SIDE_COUNT
 from gridtwin.estimation.parameters import COVARIANCE_TOLERANCE, DIFFERENCE_TOLERANCE, ROUNDING_RATIO
 from gridtwin.estimation.solver import blas
-from gridtwin.estimation.solver.blas import LEFT, NORMAL, RIGHT, TRANSPOSED, Matrix
+from gridtwin.estimation.solver.blas import LEFT, NORMAL, TRANSPOSED, Matrix
+from gridtwin.estimation.solver.lanes import load_half, store_half
 from gridtwin.estimation.solver.sparse import compute_probe
 
-BLOCK_SIZE = 16
+BLOCK_SIZE = 4
+"""Rows that one loop solves together. OpenBLAS's own triangular solve reaches a sixth of its products' speed."""
+CORNER_BLOCK_SIZE = 32
 UNIT_ROUNDOFF = 2.0**-53
 
 
@@ -47,8 +52,12 @@ def _add_child(information: FloatArray, positions: IndexArray, matrix: FloatArra
         for side in range(SIDE_COUNT):
             forward[side, positions[row]] += information[side * count + row]
         target, source, columns = matrix[positions[row]], information[cursor : cursor + count - row], positions[row:]
-        for offset in range(len(source)):
-            target[make_unsigned(columns[offset])] += source[offset]
+        first = row & 1  # The two unknowns of a bus have consecutive positions.
+        if first:
+            target[make_unsigned(columns[0])] += source[0]
+        for pair in range(len(source) >> 1):
+            offset = np.uint64(first + 2 * pair)
+            store_half(target, columns[offset], load_half(target, columns[offset]) + load_half(source, offset))
         cursor += count - row
 
 
@@ -59,9 +68,111 @@ def _copy_vector(source: FloatArray, target: FloatArray) -> None:
 
 
 @compile_inline
+def _scale_vector(factor: float, target: FloatArray) -> None:
+    for index in range(len(target)):
+        target[index] *= factor
+
+
+@compile_inline
 def _subtract_multiple(source: FloatArray, factor: float, target: FloatArray) -> None:
     for index in range(len(source)):
         target[index] -= factor * source[index]
+
+
+@compile_inline
+def _substitute_rows(rows: tuple[FloatArray, ...], inverses: tuple[float, ...], factors: tuple[float, ...]) -> None:
+    """Solve a triangular system of four `rows` in place. `factors` are its entries left of the diagonal, by row."""
+    (first, second, third, fourth), (f10, f20, f21, f30, f31, f32) = rows, factors
+    for column in range(len(first)):
+        x0 = first[column] * inverses[0]
+        x1 = (second[column] - f10 * x0) * inverses[1]
+        x2 = (third[column] - f20 * x0 - f21 * x1) * inverses[2]
+        x3 = (fourth[column] - f30 * x0 - f31 * x1 - f32 * x2) * inverses[3]
+        first[column], second[column], third[column], fourth[column] = x0, x1, x2, x3
+
+
+@compile_inline
+def _get_update_span(row_count: int) -> int:
+    """Return how many of the first `row_count` rows now update as many further ones, as in a recursive bisection."""
+    return row_count & -row_count
+
+
+@compile_helper
+def _fix_unknown(front: Front, matrix: FloatArray, row: int, scale: float) -> None:
+    """Give an undetermined unknown its probe values, and remove it from the front."""
+    panel = front.panel
+    for side in range(1, 1 + PROBE_COUNT):
+        probe = front.prescribed[side, row] = compute_probe(panel[row, row], scale, front.seed + row, side)
+        for other in range(len(matrix)):
+            front.forward[side, other] -= probe * matrix[min(row, other), max(row, other)]
+    for earlier in range(row):
+        panel[earlier, row] = 0.0
+    panel[row, row:].fill(0.0)
+    panel[row, row] = 1.0
+
+
+@compile_helper
+def _factorize_panel(front: Front, matrix: FloatArray, scale: float, threshold: float) -> None:
+    """Write the leading rows of the Cholesky factor of `matrix` to the panel. LAPACK cannot skip a pivot."""
+    panel = front.panel
+    count, size = panel.shape
+    for row in range(count):
+        _copy_vector(matrix[row, row:], panel[row, row:])
+    for first in range(0, count, BLOCK_SIZE):
+        stop = min(first + BLOCK_SIZE, count)
+        width = stop if stop - first == BLOCK_SIZE else size
+        for row in range(first, stop):
+            line = panel[row, row:width]
+            for earlier in range(first, row):
+                _subtract_multiple(panel[earlier, row:width], panel[earlier, row], line)
+            front.is_fixed[row] = not line[0] > threshold
+            if front.is_fixed[row]:
+                _fix_unknown(front, matrix, row, scale)
+            else:
+                _scale_vector(1 / math.sqrt(line[0]), line)
+        if width < size:
+            block = panel[first:stop, first:stop]
+            rows = panel[first, stop:], panel[first + 1, stop:], panel[first + 2, stop:], panel[first + 3, stop:]
+            inverses = 1 / block[0, 0], 1 / block[1, 1], 1 / block[2, 2], 1 / block[3, 3]
+            _substitute_rows(
+                rows, inverses, (block[0, 1], block[0, 2], block[1, 2], block[0, 3], block[1, 3], block[2, 3])
+            )
+        if stop < count:
+            span = _get_update_span(stop)
+            done, shape = _locate(panel, stop - span, stop), (size - stop, min(span, count - stop), span)
+            blas.multiply_general((NORMAL, TRANSPOSED), shape, -1, done, done, 1, _locate(panel, stop, stop))
+
+
+@compile_helper
+def _solve_multipliers(front: Front, unit: FloatArray) -> None:
+    """Set `unit` to [T U] = L11'^-1 [I L21'], without the fixed unknowns. T is upper triangular."""
+    panel = front.panel
+    count, size = panel.shape
+    for row in range(count):
+        unit[row, :count].fill(0.0)
+        unit[row, row] = 0.0 if front.is_fixed[row] else 1.0
+        _copy_vector(panel[row, count:], unit[row, count:])
+    for stop in range(count, 0, -BLOCK_SIZE):
+        first = max(stop - BLOCK_SIZE, 0)
+        if stop - first == BLOCK_SIZE:
+            block = panel[first:stop, first:stop]
+            rows = unit[first + 3, first:], unit[first + 2, first:], unit[first + 1, first:], unit[first, first:]
+            inverses = 1 / block[3, 3], 1 / block[2, 2], 1 / block[1, 1], 1 / block[0, 0]
+            _substitute_rows(
+                rows, inverses, (block[2, 3], block[1, 3], block[1, 2], block[0, 3], block[0, 2], block[0, 1])
+            )
+        else:
+            for row in range(stop - 1, -1, -1):
+                for later in range(row + 1, stop):
+                    _subtract_multiple(unit[later], panel[row, later], unit[row])
+                _scale_vector(1 / panel[row, row], unit[row])
+        if first > 0:
+            span = _get_update_span(count - first)
+            target = max(first - span, 0)
+            shape, done = (size - first, first - target, span), _locate(unit, first, first)
+            blas.multiply_general(
+                (NORMAL, NORMAL), shape, -1, done, _locate(panel, target, first), 1, _locate(unit, target, first)
+            )
 
 
 @compile_allocating
@@ -82,32 +193,7 @@ def eliminate_front(
     scale = max(left[-1], right[-1])
     threshold = max(threshold, ROUNDING_RATIO * scale)
 
-    # LAPACK's Cholesky factorization cannot skip a pivot, so the diagonal block is factorized here.
-    for row in range(count):
-        _copy_vector(matrix[row, row:], panel[row, row:])
-    for row in range(count):
-        first = row - row % BLOCK_SIZE
-        if row == first and row > 0:
-            done, shape = _locate(panel, 0, row), (count - row, min(BLOCK_SIZE, count - row), row)
-            blas.multiply_general((NORMAL, TRANSPOSED), shape, -1, done, done, 1, _locate(panel, row, row))
-        line = panel[row, row:count]
-        for earlier in range(first, row):
-            _subtract_multiple(panel[earlier, row:count], panel[earlier, row], line)
-        pivot = line[0]
-        is_fixed[row] = not pivot > threshold
-        if is_fixed[row]:
-            for side in range(1, 1 + PROBE_COUNT):
-                probe = prescribed[side, row] = compute_probe(pivot, scale, front.seed + row, side)
-                for other in range(size):
-                    forward[side, other] -= probe * matrix[min(row, other), max(row, other)]
-            for earlier in range(row):
-                panel[earlier, row] = 0.0
-            panel[row, row:].fill(0.0)
-            line[0] = 1.0
-        else:
-            inverse = 1 / math.sqrt(pivot)
-            for column in range(len(line)):
-                line[column] *= inverse
+    _factorize_panel(front, matrix, scale, threshold)
     for row in range(count):
         if is_fixed[row]:
             for side in range(SIDE_COUNT):
@@ -116,7 +202,6 @@ def eliminate_front(
         diagonal, below, sides = _locate(panel, 0, 0), _locate(panel, 0, count), _locate(forward, 0, 0)
         blas.solve_triangular(LEFT, NORMAL, (count, SIDE_COUNT), diagonal, sides)
         if retained > 0:
-            blas.solve_triangular(RIGHT, TRANSPOSED, (retained, count), diagonal, below)
             blas.subtract_outer_product((retained, count), below, _locate(matrix, count, count))
             blas.multiply_general(
                 (NORMAL, NORMAL), (retained, SIDE_COUNT, count), -1, below, sides, 1, _locate(forward, 0, count)
@@ -164,8 +249,10 @@ def _extract_child(
     is_updated = mode == 2 or (mode == 1 and _has_covariance_changed(covariance, positions, result[cursor:]))
     for row in range(count if is_updated else 0):
         source, target, columns = covariance[positions[row]], result[cursor : cursor + count - row], positions[row:]
-        for offset in range(len(target)):
-            target[offset] = source[make_unsigned(columns[offset])]
+        target[0] = source[make_unsigned(columns[0])]
+        for pair in range(len(target) >> 1):
+            offset = np.uint64((row & 1) + 2 * pair)
+            store_half(target, offset, load_half(source, columns[offset]))
         cursor += count - row
     return is_updated
 
@@ -177,11 +264,13 @@ def _add_rounding_errors(unit: FloatArray, covariance: FloatArray) -> None:
     Large multipliers in `unit` cancel, and the fronts below amplify what rounding leaves of them.
     """
     count, size = unit.shape
-    for row in range(count):
-        magnitude = 0.0
-        for column in range(count, size):
-            magnitude += unit[row, column] ** 2 * abs(covariance[column, column])
-        covariance[row, row] += UNIT_ROUNDOFF * magnitude
+    for row in range(0, count, 2):  # Two sums hide the latency of the additions.
+        first = second = 0.0
+        for column in range(make_unsigned(count), make_unsigned(size)):
+            variance = abs(covariance[column, column])
+            first, second = first + unit[row, column] ** 2 * variance, second + unit[row + 1, column] ** 2 * variance
+        covariance[row, row] += UNIT_ROUNDOFF * first
+        covariance[row + 1, row + 1] += UNIT_ROUNDOFF * second
 
 
 @compile_allocating
@@ -221,18 +310,26 @@ def solve_front(
     if flags[0] and count > 0:
         # With [T; U] = [I; L21] L11^-1: Z21 = -Z22 U and Z11 = T' T - U' Z21.
         unit = workspace[size * size : size * (size + count)].reshape(count, size)
-        for row in range(count):
-            unit[row, :count].fill(0.0)
-            unit[row, row] = 0.0 if front.is_fixed[row] else 1.0
-            _copy_vector(panel[row, count:], unit[row, count:])
-        inverse, multipliers = _locate(unit, 0, 0), _locate(unit, 0, count)
-        corner, cross = _locate(covariance, 0, 0), _locate(covariance, 0, count)
-        blas.solve_triangular(RIGHT, NORMAL, (size, count), diagonal, inverse)
-        blas.multiply_general((TRANSPOSED, NORMAL), (count, count, count), 1, inverse, inverse, 0, corner)
+        _solve_multipliers(front, unit)
         if retained > 0:
-            blas.multiply_symmetric_negated((retained, count), _locate(covariance, count, count), multipliers, cross)
-            blas.multiply_general((TRANSPOSED, NORMAL), (count, count, retained), -1, multipliers, cross, 1, corner)
-            _add_rounding_errors(unit, covariance)
+            known, cross = _locate(covariance, count, count), _locate(covariance, 0, count)
+            blas.multiply_symmetric_negated((retained, count), known, _locate(unit, 0, count), cross)
+        for first in range(0, count, CORNER_BLOCK_SIZE):  # Only the upper triangle is needed.
+            row_count, corner, inverse = (
+                min(CORNER_BLOCK_SIZE, count - first),
+                _locate(covariance, first, first),
+                _locate(unit, first, first),
+            )
+            blas.multiply_general(
+                (TRANSPOSED, NORMAL), (count - first, row_count, count - first), 1, inverse, inverse, 0, corner
+            )
+            if retained > 0:
+                shape, factors = (
+                    (count - first, row_count, retained),
+                    (_locate(unit, first, count), _locate(covariance, first, count)),
+                )
+                blas.multiply_general((TRANSPOSED, NORMAL), shape, -1, factors[0], factors[1], 1, corner)
+        _add_rounding_errors(unit, covariance)
     return (
         _extract_child(solution, covariance, front.left_positions, int(flags[0]) + int(flags[1]), left),
         _extract_child(solution, covariance, front.right_positions, int(flags[0]) + int(flags[2]), right),

@@ -27,6 +27,7 @@ class _LanesType(types.Type):  # type: ignore[misc]
 
 
 _LANES, _VECTOR, _INDEX = _LanesType("Lanes"), ir.VectorType(ir.DoubleType(), 4), ir.IntType(32)
+_PAIR = ir.VectorType(ir.DoubleType(), 2)
 extending.register_model(_LanesType)(
     lambda manager, lanes_type: extending.models.PrimitiveModel(manager, lanes_type, _VECTOR)
 )
@@ -67,6 +68,27 @@ def _store_lanes(_context: Any, array: Any, _index: Any, _lanes: Any) -> Any:
     return (types.void(array, types.int64, _LANES), generate_code) if _is_double_array(array) else None
 
 
+def _locate_half(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+    data = context.make_array(signature.args[0])(context, builder, arguments[0]).data
+    return builder.bitcast(builder.gep(data, [arguments[1]], inbounds=True), _PAIR.as_pointer())
+
+
+def _load_half(_context: Any, array: Any, _index: Any) -> Any:
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        pair = builder.load(_locate_half(context, builder, signature, arguments), align=8)
+        return builder.shuffle_vector(pair, pair, ir.Constant(ir.VectorType(_INDEX, 4), [0, 1, 0, 1]))
+
+    return (_LANES(array, types.int64), generate_code) if _is_double_array(array) else None
+
+
+def _store_half(_context: Any, array: Any, _index: Any, _lanes: Any) -> Any:
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        pair = builder.shuffle_vector(arguments[2], arguments[2], ir.Constant(ir.VectorType(_INDEX, 2), [0, 1]))
+        builder.store(pair, _locate_half(context, builder, signature, arguments), align=8)
+
+    return (types.void(array, types.int64, _LANES), generate_code) if _is_double_array(array) else None
+
+
 def _pack_lanes(_context: Any, _first: Any, _second: Any, _third: Any, _fourth: Any) -> Any:
     def generate_code(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
         vector = ir.Constant(_VECTOR, None)
@@ -103,6 +125,10 @@ def _broadcast_value(_context: Any, _value: Any) -> Any:
 
 load_lanes = cast(Callable[[FloatArray, Any], Lanes], extending.intrinsic(_load_lanes))
 store_lanes = cast(Callable[[FloatArray, Any, Lanes], None], extending.intrinsic(_store_lanes))
+load_half = cast(Callable[[FloatArray, Any], Lanes], extending.intrinsic(_load_half))
+"""Loads two doubles into the lanes 0 and 1, and again into 2 and 3. The index counts doubles."""
+store_half = cast(Callable[[FloatArray, Any, Lanes], None], extending.intrinsic(_store_half))
+"""Stores the lanes 0 and 1."""
 pack_lanes = cast(Callable[[float, float, float, float], Lanes], extending.intrinsic(_pack_lanes))
 unpack_lanes = cast(Callable[[Lanes], tuple[float, float, float, float]], extending.intrinsic(_unpack_lanes))
 shuffle_lanes = cast(Callable[[Lanes, str], Lanes], extending.intrinsic(prefer_literal=True)(_shuffle_lanes))

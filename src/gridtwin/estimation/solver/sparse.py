@@ -11,7 +11,7 @@ import numpy as np
 
 from gridtwin.arrays import FloatArray, IndexArray, RecordArray
 from gridtwin.estimation.compilation import (
-    compile_allocating_helper,
+    compile_allocating,
     compile_entry,
     compile_helper,
     compile_inline,
@@ -29,10 +29,12 @@ from gridtwin.estimation.parameters import (
 from gridtwin.estimation.solver.lanes import (
     Lanes,
     broadcast_value,
+    load_half,
     load_lanes,
     multiply_blocks,
     pack_lanes,
     shuffle_lanes,
+    store_half,
     store_lanes,
     transpose_block,
     unpack_lanes,
@@ -316,51 +318,62 @@ def project_solution(tables: Tables, structure: Structure) -> None:
         _project_row(tables, 2 * element + 1, second)
 
 
-@compile_allocating_helper
+@compile_inline
+def _add_product(vector: FloatArray, index: int, block: Lanes, pair: Lanes) -> None:
+    """Add `block` times `pair` to the pair `index` of `vector`."""
+    product = shuffle_lanes(block, "0202") * shuffle_lanes(pair, "0000") + shuffle_lanes(block, "1313") * shuffle_lanes(
+        pair, "1111"
+    )
+    store_half(vector, 2 * index, load_half(vector, 2 * index) + product)
+
+
+@compile_inline
+def _sum_halves(lanes: Lanes) -> Lanes:
+    return lanes + shuffle_lanes(lanes, "2301")
+
+
+@compile_allocating
 def multiply_covariance(structure: Structure, row_factors: FloatArray, product: FloatArray) -> None:
     """Set `product` to H G^-1 H' `row_factors`, with the whole grid's gain matrix G and the area's rows H."""
     factor, covariance, jacobian = structure.factor, structure.covariance, structure.jacobian
-    column_start, block_row = structure.column_start, structure.block_row
+    column_start, block_row, zero = structure.column_start, structure.block_row, broadcast_value(0.0)
     entry_start, entry_variable = structure.entry_start, structure.entry_variable
     variable_count, interior_count = len(column_start) - 1, structure.interior_count
-    vector, result = np.zeros((variable_count, 2)), np.zeros((variable_count, 2))
+    vector, result = np.zeros(2 * variable_count), np.zeros(2 * variable_count)
     for element in range(structure.element_count):
-        f0, f1 = row_factors[2 * element], row_factors[2 * element + 1]
-        if f0 != 0.0 or f1 != 0.0:
-            for entry in range(entry_start[element], entry_start[element + 1]):
-                vector[entry_variable[entry], 0] += jacobian[entry, 0] * f0 + jacobian[entry, 2] * f1
-                vector[entry_variable[entry], 1] += jacobian[entry, 1] * f0 + jacobian[entry, 3] * f1
-    for column in range(variable_count):
-        diagonal, b0, b1 = column_start[column], vector[column, 0], vector[column, 1]
-        if column >= interior_count:
-            for block in range(diagonal, column_start[column + 1]):
-                row = block_row[block]
-                result[row, 0] += covariance[block, 0] * b0 + covariance[block, 1] * b1
-                result[row, 1] += covariance[block, 2] * b0 + covariance[block, 3] * b1
-                if block > diagonal:
-                    result[column, 0] += covariance[block, 0] * vector[row, 0] + covariance[block, 2] * vector[row, 1]
-                    result[column, 1] += covariance[block, 1] * vector[row, 0] + covariance[block, 3] * vector[row, 1]
-        elif b0 != 0.0 or b1 != 0.0:
-            y0 = vector[column, 0] = factor[diagonal, 0] * b0 + factor[diagonal, 1] * b1
-            y1 = vector[column, 1] = factor[diagonal, 2] * b0 + factor[diagonal, 3] * b1
-            for block in range(diagonal + 1, column_start[column + 1]):
-                vector[block_row[block], 0] -= factor[block, 0] * y0 + factor[block, 1] * y1
-                vector[block_row[block], 1] -= factor[block, 2] * y0 + factor[block, 3] * y1
+        if row_factors[np.uint64(2 * element)] != 0.0 or row_factors[np.uint64(2 * element + 1)] != 0.0:
+            for entry in range(_get_item(entry_start, element), _get_item(entry_start, element + 1)):
+                block = transpose_block(load_lanes(jacobian, entry))
+                _add_product(vector, _get_item(entry_variable, entry), block, load_half(row_factors, 2 * element))
+    for column in range(interior_count):
+        if vector[np.uint64(2 * column)] != 0.0 or vector[np.uint64(2 * column + 1)] != 0.0:
+            diagonal, pair = _get_item(column_start, column), load_half(vector, 2 * column)
+            store_half(vector, 2 * column, zero)
+            _add_product(vector, column, load_lanes(factor, diagonal), pair)
+            negated = zero - load_half(vector, 2 * column)
+            for index in range(diagonal + 1, _get_item(column_start, column + 1)):
+                _add_product(vector, _get_item(block_row, index), load_lanes(factor, index), negated)
+    for column in range(interior_count, variable_count):
+        diagonal, pair, sums = _get_item(column_start, column), load_half(vector, 2 * column), zero
+        _add_product(result, column, load_lanes(covariance, diagonal), pair)
+        for row in range(column + 1, variable_count):
+            block = load_lanes(covariance, diagonal + row - column)
+            _add_product(result, row, block, pair)
+            sums += block * shuffle_lanes(load_half(vector, 2 * row), "0011")
+        store_half(result, 2 * column, load_half(result, 2 * column) + _sum_halves(sums))
     for column in range(interior_count - 1, -1, -1):
-        diagonal, y0, y1 = column_start[column], vector[column, 0], vector[column, 1]
-        for block in range(make_unsigned(diagonal + 1), make_unsigned(column_start[column + 1])):
-            x0, x1 = result[make_unsigned(block_row[block]), 0], result[make_unsigned(block_row[block]), 1]
-            y0 -= factor[block, 0] * x0 + factor[block, 2] * x1
-            y1 -= factor[block, 1] * x0 + factor[block, 3] * x1
-        result[column, 0] = factor[diagonal, 0] * y0 + factor[diagonal, 2] * y1
-        result[column, 1] = factor[diagonal, 1] * y0 + factor[diagonal, 3] * y1
+        diagonal, sums = _get_item(column_start, column), zero
+        for index in range(_get_item(column_start, column + 1) - 1, diagonal, -1):
+            sums += load_lanes(factor, index) * shuffle_lanes(
+                load_half(result, 2 * _get_item(block_row, index)), "0011"
+            )
+        pair = load_half(vector, 2 * column) - _sum_halves(sums)
+        store_half(result, 2 * column, _sum_halves(load_lanes(factor, diagonal) * shuffle_lanes(pair, "0011")))
     for element in range(structure.element_count):
-        f0 = f1 = 0.0
-        for entry in range(make_unsigned(entry_start[element]), make_unsigned(entry_start[element + 1])):
-            x0, x1 = result[make_unsigned(entry_variable[entry]), 0], result[make_unsigned(entry_variable[entry]), 1]
-            f0 += jacobian[entry, 0] * x0 + jacobian[entry, 1] * x1
-            f1 += jacobian[entry, 2] * x0 + jacobian[entry, 3] * x1
-        product[2 * element], product[2 * element + 1] = f0, f1
+        sums = zero
+        for entry in range(_get_item(entry_start, element), _get_item(entry_start, element + 1)):
+            sums += load_lanes(jacobian, entry) * load_half(result, 2 * _get_item(entry_variable, entry))
+        store_half(product, 2 * element, shuffle_lanes(sums, "0202") + shuffle_lanes(sums, "1313"))
 
 
 @compile_entry
