@@ -2,7 +2,7 @@
 
 import pytest
 
-from gridtwin.ingest.balancing import BALANCING_INTERVAL_S, MAX_ACCEPTING_LOAD, MAX_LOAD, LoadBalancer
+from gridtwin.ingest.balancing import BALANCING_INTERVAL_S, MAX_LOAD, MIN_LOAD_DIFFERENCE, LoadBalancer
 
 NAMES = ["writer", "b", "c"]
 BASE_LOADS = {"writer": 0.1, "b": 0.25, "c": 0.25}
@@ -26,7 +26,10 @@ class ShardModel:
             self._now_s += BALANCING_INTERVAL_S
             for name in set(NAMES) - self.silent_names:
                 balancer, is_healthy = self._balancers[name], name not in self.unhealthy_names
-                balancer.record_own_load(self.get_load(name), self.counts[name], is_healthy, BALANCING_INTERVAL_S)
+                port_load = self.counts[name] * self.gateway_load
+                balancer.record_own_load(
+                    self.get_load(name), port_load, self.counts[name], is_healthy, BALANCING_INTERVAL_S
+                )
                 for other in set(NAMES) - {name}:
                     self._balancers[other].record_report(balancer.own, self._now_s)
             for name in NAMES:
@@ -44,18 +47,28 @@ def test_all_gateways_gather_at_a_writer_with_spare_cpu():
     assert model.counts["writer"] == 1500
 
 
-@pytest.mark.parametrize("gateway_load", [0.0006, 0.0009, 0.0011])
-def test_a_busy_writer_sheds_gateways_and_the_division_is_stable(gateway_load):
+@pytest.mark.parametrize(("gateway_load", "writer_count"), [(0.00055, 2), (0.0008, 2), (0.0011, 3)])
+def test_a_busy_writer_sheds_gateways_and_the_division_is_stable(gateway_load, writer_count):
     model = ShardModel(0.0003)
     model.advance_time(10)
     model.gateway_load = gateway_load
     model.advance_time(20)
     assert all(model.get_load(name) <= MAX_LOAD for name in NAMES)
-    assert model.get_load("writer") >= MAX_ACCEPTING_LOAD - 0.01
+    loads = [model.get_load(name) for name in NAMES if model.counts[name]]
+    assert len(loads) == writer_count
+    assert max(loads) - min(loads) <= MIN_LOAD_DIFFERENCE
     assert model.advance_time(20) == 0
     model.gateway_load = 0.0003
     model.advance_time(20)
     assert model.counts["writer"] == 1500
+
+
+def test_a_writer_with_the_cpu_for_one_of_two_replicas_takes_all_gateways_of_that_one():
+    model = ShardModel(0.0006)
+    model.advance_time(20)
+    assert model.counts["c"] == 0
+    assert abs(model.get_load("writer") - model.get_load("b")) <= MIN_LOAD_DIFFERENCE
+    assert model.advance_time(20) == 0
 
 
 def test_no_gateway_moves_while_every_replica_is_saturated():

@@ -1,23 +1,22 @@
 """Decides how many gateways a log node sends to another replica. It does no I/O and reads no clock.
 
-An entry costs all three replicas CPU, whatever its size. So the gateways gather at the shard's writer while that is
-healthy and has CPU to spare, and leave any node that is short of it. See journal/one-writer.md.
+An entry costs all three replicas CPU, whatever its size. So a replica sends its gateways to the shard's writer if that
+has the CPU for all of them. Replicas that must write entries anyway equalize their loads. See journal/one-writer.md.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from gridtwin.protocol.ingest import PortLoad
 
 BALANCING_INTERVAL_S = 0.25
 LOAD_DECAY_S = 1.0
-MAX_ACCEPTING_LOAD = 0.7
-MAX_LOAD = 0.85
-MIN_LOAD_DIFFERENCE = 0.15
-"""A node over MAX_LOAD keeps its gateways unless a peer's load is lower by this much."""
-CORRECTION_FACTOR = 0.2
-"""The fraction of the excess or spare load that one interval moves. A move shows in the loads after about a second."""
+MAX_ACCEPTING_LOAD = 0.78
+MAX_LOAD = 0.9
+MIN_LOAD_DIFFERENCE = 0.2
+CORRECTION_FACTOR = 0.1
+"""The fraction of a difference of loads that one interval moves. A move shows in the loads after about a second."""
 MAX_MOVE_COUNT = 128
 """In one interval."""
 MIN_HEALTHY_DURATION_S = 3.0
@@ -31,16 +30,23 @@ class MovePlan(NamedTuple):
 
 class LoadBalancer:
     def __init__(self, name: str) -> None:
-        self.own = PortLoad(name, 0.0, 0, False)
+        self.own = PortLoad(name, 0.0, 0.0, 0, False)
         self._healthy_duration_s = 0.0
         self._reports: dict[str, tuple[PortLoad, float]] = {}
 
-    def record_own_load(self, load: float, gateway_count: int, is_healthy: bool, elapsed_s: float) -> None:
-        """`load` is the fraction of the last `elapsed_s` for which the event loop was busy."""
+    def record_own_load(
+        self, load: float, port_load: float, gateway_count: int, is_healthy: bool, elapsed_s: float
+    ) -> None:
+        """The loads are those of PortLoad, in the last `elapsed_s`."""
         self._healthy_duration_s = self._healthy_duration_s + elapsed_s if is_healthy else 0.0
-        weight = 1 - math.exp(-min(elapsed_s, 2 * BALANCING_INTERVAL_S) / LOAD_DECAY_S)
-        load = self.own.load + weight * (min(load, 1.0) - self.own.load)
-        self.own = PortLoad(self.own.name, load, gateway_count, self._healthy_duration_s >= MIN_HEALTHY_DURATION_S)
+        own, weight = self.own, 1 - math.exp(-min(elapsed_s, 2 * BALANCING_INTERVAL_S) / LOAD_DECAY_S)
+        self.own = PortLoad(
+            own.name,
+            own.load + weight * (min(load, 1.0) - own.load),
+            own.port_load + weight * (port_load - own.port_load),
+            gateway_count,
+            self._healthy_duration_s >= MIN_HEALTHY_DURATION_S,
+        )
 
     def record_report(self, report: PortLoad, now_s: float) -> None:
         self._reports[report.name] = report, now_s
@@ -52,19 +58,33 @@ class LoadBalancer:
 
     def plan_moves(self, names: Sequence[str], now_s: float) -> MovePlan | None:
         """`names` are the shard's members, with the writer first."""
-        own, peers = self.own, [report for report in self.list_reports(names, now_s) if report.is_accepting]
-        if not own.gateway_count or not peers:
+        own = self.own
+        if not own.gateway_count:
             return None
-        # A load includes work that does not depend on the gateways, so both quotients are upper bounds.
-        gateway_load = own.load / own.gateway_count
-        if (target := peers[0]).name == names[0] and target.load < MAX_ACCEPTING_LOAD:
-            moved_load = MAX_ACCEPTING_LOAD - target.load
-            if target.gateway_count:
-                gateway_load = min(gateway_load, target.load / target.gateway_count)
-        else:
-            target = min(peers, key=lambda report: report.load)
-            if own.load < MAX_LOAD or own.load - target.load < MIN_LOAD_DIFFERENCE:
-                return None
-            moved_load = min(own.load - MAX_ACCEPTING_LOAD, (own.load - target.load) / 2)
-        count = math.ceil(CORRECTION_FACTOR * moved_load / max(gateway_load, 1e-6))
-        return MovePlan(target.name, min(count, MAX_MOVE_COUNT))
+        reports = {report.name: report for report in (*self.list_reports(names, now_s), own)}
+        writer, followers = reports.get(names[0]), [reports[name] for name in names[1:] if name in reports]
+        candidates = {name for name, report in reports.items() if report.gateway_count}
+        if writer is not None and writer.is_accepting:
+            # Every replica computes the same division, so none sends gateways to one that is giving them up.
+            gathered_load, candidates = writer.load, {writer.name}
+            for follower in reversed([follower for follower in followers if follower.gateway_count]):
+                if gathered_load + follower.port_load < MAX_ACCEPTING_LOAD:
+                    gathered_load += follower.port_load
+                    if follower is own:
+                        return MovePlan(writer.name, MAX_MOVE_COUNT)
+                elif gathered_load + follower.port_load > MAX_LOAD:
+                    candidates.add(follower.name)
+                elif follower is own:
+                    return None
+        target = _find_lighter_peer(own, [reports[name] for name in candidates])
+        if target is None and own.load > MAX_LOAD:
+            target = _find_lighter_peer(own, reports.values())
+        if target is None:
+            return None
+        count = CORRECTION_FACTOR * (own.load - target.load) * own.gateway_count / max(own.port_load, 0.01)
+        return MovePlan(target.name, min(math.ceil(count), MAX_MOVE_COUNT))
+
+
+def _find_lighter_peer(own: PortLoad, reports: Iterable[PortLoad]) -> PortLoad | None:
+    lighter = [report for report in reports if report.is_accepting and report.load < own.load - MIN_LOAD_DIFFERENCE]
+    return min(lighter, key=lambda report: (report.load, report.name), default=None)

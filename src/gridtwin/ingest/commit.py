@@ -126,6 +126,8 @@ class Committer:
         self.clocks = ClockMonitor(len(points.catalog.gateways))
         self._good_copies = good_copies
         self.replayed_reading_count = self.written_reading_count = self.written_bytes = 0
+        self.live_cpu_s = 0.0
+        """A running total for the commits of live batches and their acknowledgements."""
         self.points = points
         self._log = log
         self._admission = admission
@@ -382,11 +384,14 @@ class Committer:
         else:
             self.replayed_reading_count += reading_count
         self._acknowledged_readings[kind].inc(reading_count)
-        start = 0  # Consecutive acknowledgements for one connection share a write.
-        for connection, successor, offset in zip(connections, [*connections[1:], None], offsets, strict=True):
+        cpu_s, start = time.thread_time(), 0
+        # Consecutive acknowledgements for one connection share a write.
+        ends = range(_ACKNOWLEDGEMENT_SIZE, len(acknowledgements) + 1, _ACKNOWLEDGEMENT_SIZE)
+        for connection, successor, end in zip(connections, [*connections[1:], None], ends, strict=True):
             if connection is not successor:
-                connection.write(acknowledgements[start : offset + _ACKNOWLEDGEMENT_SIZE])
-                start = offset + _ACKNOWLEDGEMENT_SIZE
+                connection.write(acknowledgements[start:end])
+                start = end
+        self.live_cpu_s += (time.thread_time() - cpu_s) * (kind == StreamKind.LIVE)
 
 
 def _refuse_batches(

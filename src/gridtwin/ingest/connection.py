@@ -45,6 +45,8 @@ def _discard_message(message: bytes) -> None:
 
 
 class GatewayConnection(asyncio.Protocol):
+    """`data_received` may get a view of a buffer that is reused afterwards."""
+
     def __init__(
         self, owner: ConnectionOwner, connections: set["GatewayConnection"], on_authenticated: Callable[[], None]
     ) -> None:
@@ -71,6 +73,8 @@ class GatewayConnection(asyncio.Protocol):
         self._splitter = wire.MessageSplitter(wire.MAX_CONTROL_SIZE)
         self._deferred_messages: list[bytes] = []
         self._add_batch: BatchHandler | None = None
+        self._add_whole_batch: BatchHandler | None = None
+        """`_add_batch`, unless the start of a message is buffered."""
         self._resume_timer: asyncio.TimerHandle | None = None
         self._resume_time_s = 0.0
         self._penalty_time_s = 0.0
@@ -90,19 +94,16 @@ class GatewayConnection(asyncio.Protocol):
         self._owner.handle_disconnection(self)
 
     def data_received(self, data: bytes) -> None:
+        data = bytes(data)
         size = len(data)
-        if (
-            size >= HEADER_SIZE
-            and self._add_batch is not None
-            and not self._splitter.buffered_size
-            and _unpack_size_and_tag(data) == (size, _BATCH_TAG)
-        ):
-            self._add_batch(self, data)
+        if size >= HEADER_SIZE and self._add_whole_batch and _unpack_size_and_tag(data) == (size, _BATCH_TAG):
+            self._add_whole_batch(self, data)
         elif not self.is_closing:
             try:
                 self._handle_stream(data)
             except GridtwinError as error:
                 self.fail(error)
+            self._add_whole_batch = None if self._splitter.buffered_size else self._add_batch
 
     def pause_writing(self) -> None:
         """A gateway that does not read its responses is not read either, which bounds the write buffer."""
@@ -154,7 +155,7 @@ class GatewayConnection(asyncio.Protocol):
     def _stop_handling(self) -> None:
         self.is_closing = True
         self.write = _discard_message
-        self._add_batch = None
+        self._add_batch = self._add_whole_batch = None
         if self._resume_timer is not None:
             self._resume_timer.cancel()
 

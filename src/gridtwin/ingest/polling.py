@@ -27,16 +27,36 @@ ACCEPT_BATCH_SIZE = 64
 MAX_UNAUTHENTICATED_COUNT = 4096
 """In a reconnection storm, a node has fewer handshakes open than its shard has gateways."""
 
+_POLLOUT = select.POLLOUT
+
 logger = structlog.get_logger()
 
 
 class PolledTransport(asyncio.Transport):
     """The part of asyncio's transport contract that a gateway connection and its TLS layer use."""
 
+    __slots__ = (
+        "_is_closed",
+        "_is_closing",
+        "_is_writing_paused",
+        "_poller",
+        "_send",
+        "_socket",
+        "_unsent",
+        "handle_data",
+        "is_reading_enabled",
+        "protocol",
+        "receive_into",
+    )
+
     def __init__(self, poller: "SocketPoller", connection: socket.socket, protocol: asyncio.Protocol) -> None:
         super().__init__()
         self.receive_into = connection.recv_into
         self.protocol = protocol
+        self.handle_data: Callable[[Any], None] = protocol.data_received
+        """It gets a view of the poller's buffer, and copies what it keeps."""
+        self._send: Callable[[bytes], int] | None = connection.send
+        """None while a write must not go to the socket at once."""
         self.is_reading_enabled = True
         self._poller = poller
         self._socket = connection
@@ -46,9 +66,9 @@ class PolledTransport(asyncio.Transport):
         self._is_closed = False
 
     def write(self, data: Any) -> None:
-        if not self._unsent and not self._is_closing:
+        if self._send is not None:
             try:
-                size = self._socket.send(data)
+                size = self._send(data)
             except BlockingIOError:
                 size = 0
             except OSError as error:
@@ -91,7 +111,7 @@ class PolledTransport(asyncio.Transport):
     def finish(self, error: Exception | None) -> None:
         if not self._is_closed:
             self._is_closed = self._is_closing = True
-            self.is_reading_enabled = False
+            self.is_reading_enabled, self._send = False, None
             self._poller.remove_socket(self._socket)
             asyncio.get_running_loop().call_soon(self.protocol.connection_lost, error)
 
@@ -100,6 +120,7 @@ class PolledTransport(asyncio.Transport):
             self.finish(None)
         if self._is_closed:
             return
+        self._send = None if self._unsent or self._is_closing else self._socket.send
         events = (select.POLLIN if self.is_reading_enabled else 0) | (select.POLLOUT if self._unsent else 0)
         self._poller.selector.modify(self._socket, events)
         if self._is_writing_paused != (len(self._unsent) > MAX_WRITE_BUFFER_BYTES):
@@ -120,6 +141,8 @@ class SocketPoller:
         self._transports: dict[int, PolledTransport] = {}
         self.had_input = self.had_bulk_input = False
         """In the last `read_sockets`."""
+        self.cpu_s = 0.0
+        """A running total for `read_sockets`."""
         self._buffer = memoryview(bytearray(READ_SIZE))
         family, *_, socket_address = socket.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)[0]
         self._listener = socket.create_server(socket_address, family=family, backlog=LISTEN_BACKLOG)
@@ -145,7 +168,7 @@ class SocketPoller:
 
     async def read_sockets(self) -> None:
         transports, buffer, get_time_s = self._transports, self._buffer, time.monotonic
-        slice_end_s = get_time_s() + SLICE_S
+        slice_end_s, cpu_s = get_time_s() + SLICE_S, time.thread_time()
         is_bulk = can_accept = False
         ready = self.selector.poll(0)
         for descriptor, events in ready:
@@ -153,7 +176,7 @@ class SocketPoller:
             if transport is None:
                 can_accept |= descriptor == self._listener.fileno()
                 continue
-            if events & select.POLLOUT:
+            if events & _POLLOUT:
                 transport.send_unsent()
             if not transport.is_reading_enabled:
                 if events & (select.POLLERR | select.POLLHUP):
@@ -162,8 +185,9 @@ class SocketPoller:
             try:
                 size = transport.receive_into(buffer)
                 if size:
-                    transport.protocol.data_received(buffer[:size].tobytes())
-                    is_bulk |= size >= BULK_READ_SIZE
+                    transport.handle_data(buffer[:size])
+                    if size >= BULK_READ_SIZE:
+                        is_bulk = True
                 else:
                     transport.close()
             except BlockingIOError:
@@ -173,8 +197,10 @@ class SocketPoller:
                     logger.exception("gateway_connection_failed")
                 transport.finish(error)
             if get_time_s() > slice_end_s:
+                self.cpu_s += time.thread_time() - cpu_s
                 await asyncio.sleep(0)
-                slice_end_s = get_time_s() + SLICE_S
+                slice_end_s, cpu_s = get_time_s() + SLICE_S, time.thread_time()
+        self.cpu_s += time.thread_time() - cpu_s
         if can_accept:  # Last, so that no descriptor of this round is reused within it.
             self._accept_connections()
         self.had_input, self.had_bulk_input = bool(ready), is_bulk

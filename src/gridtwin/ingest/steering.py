@@ -26,7 +26,7 @@ class GatewaySteering:
     def __init__(self, name: str, replica: Replica) -> None:
         self.balancer = LoadBalancer(name)
         self._replica = replica
-        self._cpu_s = time.thread_time()
+        self._cpu_s, self._port_cpu_s = time.thread_time(), 0.0
         self._round_sum_s = self._max_round_s = 0.0
 
     def record_round(self, duration_s: float) -> None:
@@ -37,12 +37,20 @@ class GatewaySteering:
     def list_peer_reports(self) -> list[PortLoad]:
         return self.balancer.list_reports([member.name for member in self._replica.get_members()], time.monotonic())
 
-    def steer_gateways(self, active: set[GatewayConnection], now_s: float, elapsed_s: float) -> PortLoad:
-        """`active` are the live connections with a batch in the last `elapsed_s`. Returns the report for the peers."""
+    def steer_gateways(
+        self, active: set[GatewayConnection], port_cpu_s: float, now_s: float, elapsed_s: float
+    ) -> PortLoad:
+        """Return the report for the peers.
+
+        `active` are the live connections with a batch in the last `elapsed_s`, and `port_cpu_s` is a running total.
+        """
+        port_load, self._port_cpu_s = (port_cpu_s - self._port_cpu_s) / elapsed_s, port_cpu_s
         cpu_s, self._cpu_s = self._cpu_s, time.thread_time()
         # The rounds' durations also show a wait for a core.
         load = max(self._cpu_s - cpu_s, self._round_sum_s) / elapsed_s
-        self.balancer.record_own_load(load, len(active), self._is_healthy(elapsed_s), elapsed_s)
+        self.balancer.record_own_load(
+            load, port_load if active else 0.0, len(active), self._is_healthy(elapsed_s), elapsed_s
+        )
         self._round_sum_s = self._max_round_s = 0.0
         for connection in active:
             connection.active_s = now_s

@@ -17,6 +17,8 @@ OPTIONAL_HANDSHAKE_INTERVAL_S = 0.03
 
 HANDSHAKE_THREAD_COUNT = min(4, os.cpu_count() or 1)
 
+_BUFFER_SIZE = 32 * MAX_RECORD_SIZE
+
 _handshake_executor = ThreadPoolExecutor(HANDSHAKE_THREAD_COUNT, "tls-handshake")
 _unfinished_steps: set[Future[bool]] = set()
 _next_optional_handshake_s = 0.0
@@ -37,7 +39,7 @@ def has_handshake_backlog() -> bool:
 
 class _ThreadBuffer(threading.local):
     def __init__(self) -> None:
-        self.view = memoryview(bytearray(32 * MAX_RECORD_SIZE))
+        self.view = memoryview(bytearray(_BUFFER_SIZE))
 
 
 _buffer = _ThreadBuffer()
@@ -48,7 +50,26 @@ class TlsLayer(asyncio.Protocol, asyncio.Transport):
 
     `protocol.connection_made` is called at once, and what it writes is sent after the handshake. A TLS error reaches
     it through `connection_lost`. Closing sends no TLS alert: every gateway message carries its own size.
+    `data_received` may get a view of a buffer that is reused afterwards.
     """
+
+    __slots__ = (
+        "_decrypt",
+        "_early_input",
+        "_early_output",
+        "_encrypt",
+        "_error",
+        "_handshake_bytes",
+        "_incoming",
+        "_is_aborted",
+        "_is_established",
+        "_is_step_running",
+        "_outgoing",
+        "_protocol",
+        "_session",
+        "_transport",
+        "_view",
+    )
 
     def __init__(self, protocol: asyncio.Protocol, context: ssl.SSLContext, server_hostname: str | None = None) -> None:
         """With `server_hostname` this is the client."""
@@ -56,6 +77,9 @@ class TlsLayer(asyncio.Protocol, asyncio.Transport):
         self._protocol = protocol
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._session = context.wrap_bio(self._incoming, self._outgoing, server_hostname is None, server_hostname)
+        # SSLObject only forwards these two calls, which would cost a frame and a cache miss for each batch.
+        session: Any = getattr(self._session, "_sslobj", self._session)
+        self._decrypt, self._encrypt = session.read, session.write
         self._is_established = False
         self._is_step_running = False
         self._is_aborted = False
@@ -83,10 +107,9 @@ class TlsLayer(asyncio.Protocol, asyncio.Transport):
 
     def data_received(self, data: bytes) -> None:
         if not self._is_established:
-            self._receive_handshake(data)
+            self._receive_handshake(bytes(data))
             return
-        incoming, view = self._incoming, self._view
-        read: Any = self._session.read  # With a buffer it returns a size, which its annotation omits.
+        incoming, view, read = self._incoming, self._view, self._decrypt
         incoming.write(data)
         size = 0
         try:
@@ -96,7 +119,7 @@ class TlsLayer(asyncio.Protocol, asyncio.Transport):
                     self._transport.close()
                     break
                 size += record_size
-                if size > len(view) - MAX_RECORD_SIZE:
+                if size > _BUFFER_SIZE - MAX_RECORD_SIZE:
                     self._protocol.data_received(view[:size].tobytes())
                     size = 0
         except ssl.SSLWantReadError:
@@ -112,7 +135,7 @@ class TlsLayer(asyncio.Protocol, asyncio.Transport):
             self._early_output.append(data)
         elif data:
             try:
-                self._session.write(data)
+                self._encrypt(data)
             except ssl.SSLError as error:
                 self._fail(error)
             else:

@@ -8,7 +8,8 @@ version. The name of the client's is empty, or the number of the log shard for w
 import struct
 from collections.abc import Iterator
 from enum import IntEnum
-from typing import NamedTuple
+
+import msgspec
 
 from gridtwin.errors import InvalidInputError
 
@@ -17,6 +18,7 @@ NODE_TOKEN_PROTOCOL_VERSION = 1
 """Of a cluster that still has its cluster key. The only HELLO has the node token as its body."""
 MAX_BODY_BYTES = 128 << 20
 MAX_HELLO_BYTES = 16 << 10
+MAX_COPIED_BODY_BYTES = 8 << 10
 FRAME_HEADER = struct.Struct("<IBBI")
 
 
@@ -28,18 +30,19 @@ class FrameKind(IntEnum):
     ERROR = 5
 
 
-class RpcFrame(NamedTuple):
+class RpcFrame(msgspec.Struct, frozen=True, gc=False):
     kind: int
     request_id: int
     name: bytes
     body: memoryview
 
 
-def encode_frame(kind: FrameKind, request_id: int, name: bytes, body: bytes) -> tuple[bytes, bytes]:
-    """Return the frame in two pieces, so that a large body is not copied."""
+def encode_frame(kind: FrameKind, request_id: int, name: bytes, body: bytes) -> tuple[bytes, ...]:
+    """Return the frame in pieces. A large body is not copied, and a small one shares a TLS record with its header."""
     if len(body) > MAX_BODY_BYTES:
         raise InvalidInputError(f"RPC message {name.decode()} has {len(body)} bytes; expected at most {MAX_BODY_BYTES}")
-    return FRAME_HEADER.pack(len(body), kind, len(name), request_id) + name, body
+    header = FRAME_HEADER.pack(len(body), kind, len(name), request_id) + name
+    return (header + body,) if len(body) <= MAX_COPIED_BODY_BYTES else (header, body)
 
 
 class FrameParser:
