@@ -186,3 +186,32 @@ async def test_the_readings_of_a_slow_device_are_good_and_counted_as_late(shard)
         (gateway,) = shard.servers[0]._list_connections(None)
     assert shard.read_readings("v")["quality"].tolist() == [0]
     assert 2 * gateway.late_reading_count == gateway.reading_count > 0
+
+
+async def delay_reading(shard, duration_s):
+    """Leave the gateways' data in node 0's sockets, as a node that is short of CPU does."""
+    for accepted in shard.servers[0]._connections:
+        accepted.suspend_reading(duration_s)
+
+
+@pytest.mark.parametrize(("delay_on_link_s", "is_stored"), [(0, True), (1.5, False)])
+async def test_a_node_that_reads_late_judges_a_batch_by_its_arrival(shard, monkeypatch, delay_on_link_s, is_stored):
+    monkeypatch.setattr("gridtwin.ingest.polling.MAX_RUNNING_GAP_S", 1000)
+    connection = await connect_with_time(shard, get_system_time_us() - 10**7)
+    await delay_reading(shard, 1.5)
+    sent_at_us = get_system_time_us() - round(delay_on_link_s * 1e6)
+    connection.writer.write(encode_batch(create_batches(get_wire_index("v"), sent_at_us, 1.0)[0], 1, sent_at_us))
+    response = await connection.receive()
+    assert response == 1 if is_stored else response.clock == "unproven"
+
+
+@pytest.mark.parametrize("was_paused", [False, True])
+async def test_a_late_sample_has_the_time_of_arrival_unless_the_node_was_paused(shard, monkeypatch, was_paused):
+    monkeypatch.setattr("gridtwin.ingest.polling.MAX_RUNNING_GAP_S", 0.0 if was_paused else 1000)
+    connection = await connect_with_time(shard, get_system_time_us())
+    await delay_reading(shard, 1.5)
+    requested_us = get_system_time_us()
+    connection.writer.write(wire.encode_control(wire.ClockRequest(requested_us)))
+    delay_us = (await connection.receive()).time_us - requested_us
+    assert delay_us >= 0
+    assert (delay_us > 10**6) == was_paused

@@ -44,7 +44,7 @@ async def test_a_failover_needs_no_new_connection_and_the_gateway_returns(tmp_pa
         writer = get_writer_index(shard)
         await wait_until(lambda: get_node_index(shard, client) == writer and get_link(client)._standbys)
         with monkeypatch.context() as patch:
-            patch.setattr(SocketPoller, "_accept_connections", lambda _: None)
+            patch.setattr(SocketPoller, "_accept_connections", lambda *_: None)
             if fault == "pause":
                 shard.logs[writer].is_stalled = True
             else:
@@ -65,7 +65,7 @@ async def test_a_gateway_behind_one_port_keeps_a_standby_connection_to_another_n
     targets = [shard.addresses[index] for index in (writer, writer, other)]
     async with TcpProxy(*targets) as proxy, shard.create_client(addresses=[proxy.address]) as client:
         await wait_until(get_link(client)._list_other_standbys)
-        monkeypatch.setattr(SocketPoller, "_accept_connections", lambda _: None)
+        monkeypatch.setattr(SocketPoller, "_accept_connections", lambda *_: None)
         shard.logs[get_node_index(shard, client)].is_stalled = True
         client.report("v", 1.5)
         await client.drain(TIMEOUT_S)

@@ -20,6 +20,8 @@ class Connection(asyncio.Protocol):
     def __init__(self, link: "Link", address: Address) -> None:
         self.address = address
         self.is_responsive = True
+        self.left_s = 0.0
+        """When the link last stopped using this connection."""
         self.retry_time_s = 0.0
         """Until when this node has said that it is unavailable."""
         self.transport: asyncio.Transport

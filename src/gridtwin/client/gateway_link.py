@@ -5,7 +5,7 @@ import math
 import random
 import ssl
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from typing import Protocol, cast
 
 import structlog
@@ -43,6 +43,7 @@ LOST_STANDBY_DELAY_S = 5.0
 """While one replica is down, the shard needs both others, so a new standby connection is not urgent."""
 MAX_STANDBY_DELAY_S = 20.0
 """Each failed attempt doubles the delay up to this. The actual delay is one to three times as long."""
+MAX_STANDBY_SILENCE_S = 5.0
 MOVE_TIMEOUT_S = 5.0
 MAX_MOVE_DELAY_S = 0.3
 """A move waits this long for a moment without batches in flight, which would have to be sent twice."""
@@ -233,11 +234,14 @@ class Link:
         if target not in addresses or (self._standby_delay_s >= MAX_STANDBY_DELAY_S and not standbys):
             # Behind proxies, only the Welcome tells which node has an address.
             target = random.choice(addresses or self.addresses)
-        if self._get_ssl_context(target) is None or take_optional_handshake_turn(now_s):
+        if self._take_handshake_turn(target, now_s):
             self._spawn_attempt(target)
             self._standby_delay_s, self._move_target = min(2 * self._standby_delay_s, MAX_STANDBY_DELAY_S), None
             self._schedule_standby(now_s)
         return False
+
+    def _take_handshake_turn(self, address: Address, now_s: float) -> bool:
+        return self._get_ssl_context(address) is None or take_optional_handshake_turn(now_s)
 
     def _advance_move(self, target: Connection, waited_s: float, now_s: float) -> None:
         if self._standbys.get(target.address) is not target:
@@ -273,6 +277,7 @@ class Link:
         self._unsettle()
         if connection is not None:
             connection.is_responsive = is_move or self._must_switch  # A node that refuses batches is not silent.
+            connection.left_s = time.monotonic()
             self._keep_standby(connection)
             self.owner.handle_disconnection()
 
@@ -302,9 +307,10 @@ class Link:
     def _spawn_attempt(self, address: Address) -> None:
         self._attempts[asyncio.create_task(self._run_attempt(address))] = address
 
-    def _cancel_attempts(self) -> None:
-        while self._attempts:
-            self._attempts.popitem()[0].cancel()
+    def _cancel_attempts(self, kept_addresses: Container[Address] = ()) -> None:
+        for task in [task for task, address in self._attempts.items() if address not in kept_addresses]:
+            del self._attempts[task]
+            task.cancel()
 
     def _switch_replica(self, now_s: float) -> None:
         """Prefer a standby that has answered since it was left, then a replica without a connection."""
@@ -327,8 +333,17 @@ class Link:
         if responsive and not (can_attempt and now_s - self._switch_time_s < ATTEMPT_STAGGER_S):
             self._adopt_connection(self._standbys.pop(responsive[0].address), now_s)
         elif can_attempt or (unused and not available):
-            self._start_attempt(unused[0], now_s)
-        elif available and not self._attempts:
+            # After two slow nodes the cause is usually an overload, which handshakes deepen.
+            is_optional = self.connection is not None and bool(available) and not self._must_switch
+            if not is_optional or self._take_handshake_turn(unused[0], now_s):
+                self._start_attempt(unused[0], now_s)
+            elif responsive:
+                self._adopt_connection(self._standbys.pop(responsive[0].address), now_s)
+        elif (
+            available
+            and not self._attempts
+            and now_s - available[0].left_s > MAX_STANDBY_SILENCE_S * bool(self.connection)
+        ):
             # A silent standby can be a connection that the other side has forgotten.
             address = available[0].address
             self._standbys.pop(address).transport.abort()
@@ -375,8 +390,10 @@ class Link:
             if self._needs_switch(now_s):
                 self._standby_delay_s = max(STANDBY_DELAY_S, STANDBY_DELAY_FACTOR * (now_s - started_s))
                 self._adopt_connection(connection, now_s)
-            else:
+            elif self.connection is not None and self.connection.table_hashes == connection.table_hashes:
                 self._keep_standby(connection)
+            else:
+                connection.transport.abort()
             return
         _abort_connection(connection)
         if is_primary and (self._attempt_count or self.connection is None):  # A standby's failure delays no switch.
@@ -388,7 +405,8 @@ class Link:
         if self.connection is not None and not is_move:
             self._lengthen_timeout()
             self._switch_time_s = now_s
-        self._cancel_attempts()
+        # A handshake that has begun has cost most of its CPU time, so it may end as a standby connection.
+        self._cancel_attempts(set(self.addresses) - {connection.address} if self._is_live else set())
         self._leave_connection(is_move)
         # A node with an earlier sensor table would reject the readings of sensors that this one's has added.
         for standby in [item for item in self._standbys.values() if item.table_hashes != connection.table_hashes]:

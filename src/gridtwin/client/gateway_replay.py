@@ -9,10 +9,11 @@ import structlog
 from gridtwin.client.gateway_addresses import AddressBook
 from gridtwin.client.gateway_channel import SPOOL_DELAY_S, Channel, Item
 from gridtwin.client.gateway_clock import convert_time_us
-from gridtwin.client.gateway_congestion import ReplayWindow, read_queue_delay_s
+from gridtwin.client.gateway_congestion import ReplayWindow
 from gridtwin.client.gateway_link import SslContextSource
 from gridtwin.protocol import gateway as wire
 from gridtwin.protocol.batch import MAX_READING_COUNT, READING_SIZE, Batch
+from gridtwin.protocol.gateway_sockets import read_queue_delay_s
 
 if TYPE_CHECKING:
     from gridtwin.client.gateway_delivery import Delivery

@@ -13,7 +13,7 @@ import numpy as np
 from gridtwin.arrays import BoolArray, RecordArray
 from gridtwin.ingest.validation import Verdict
 from gridtwin.model.sensors import Quality
-from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE, MAX_CLOCK_LEAD_US, READING_DTYPE
+from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE, MAX_CLOCK_LEAD_US, MAX_EVENT_TIME_US, READING_DTYPE
 
 MAX_LEAD_CHANGE_US = 500_000
 """A gateway's lead that differs from its verified one by more than this may be caused by this node's clock."""
@@ -35,6 +35,8 @@ class ClockedConnection(Protocol):
     """The gateway's clock in its Hello, or 0. Such a gateway judges earlier times by the Welcome's sample."""
     welcome_time_us: int
     """The cluster time before every transmission of a batch, or 0 if the gateway did not wait for the Welcome."""
+
+    def get_silence_us(self) -> int: ...
 
 
 class ClockMonitor:
@@ -113,7 +115,8 @@ class ClockMonitor:
 
     def _check_lag(self, connection: ClockedConnection, payload: bytearray, result: np.void, now_us: int) -> None:
         lag_us, offset = -int(result["clock_lead_us"]), int(result["offset"])
-        header, sent_at_us = np.frombuffer(payload, HEADER_DTYPE, 1, offset)[0], now_us - lag_us
+        header = np.frombuffer(payload, HEADER_DTYPE, 1, offset)[0]
+        sent_at_us = min(max(int(header["sent_at_us"]), 0), MAX_EVENT_TIME_US)
         proven_us, last_sent_at_us = self._slow_clocks.pop(connection, (0, 0))
         if connection.welcome_time_us > now_us:  # The cluster clock was set back, so the Welcome proves nothing.
             connection.welcome_time_us = proven_us = 0
@@ -139,6 +142,15 @@ class ClockMonitor:
         result["has_good_time"] = not is_flagged.all()
         if header["reported_from_us"] <= sent_at_us + MAX_CLOCK_LEAD_US:
             header["reported_from_us"] = header["reported_until_us"] = 0
+
+
+def deduct_reading_delays(connections: Sequence[ClockedConnection], results: RecordArray) -> None:
+    """Measure the lag of late batches at their arrival here. A node that is short of CPU reads them later."""
+    leads_us = results["clock_lead_us"]
+    if leads_us.min() < -MAX_CLOCK_LEAD_US:
+        rows = np.flatnonzero(leads_us < -MAX_CLOCK_LEAD_US).tolist()
+        silences_us = {connection: connection.get_silence_us() for connection in {connections[row] for row in rows}}
+        leads_us[rows] += [silences_us[connections[row]] for row in rows]
 
 
 def _find_witnessed_rows(connections: Sequence[ClockedConnection], is_prompt: BoolArray) -> BoolArray:

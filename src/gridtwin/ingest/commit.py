@@ -13,7 +13,7 @@ from gridtwin.arrays import Int64Array, RecordArray
 from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.ingest import metrics
 from gridtwin.ingest.admission import MIN_LARGE_BATCH_BYTES, Admission
-from gridtwin.ingest.clocks import ClockMonitor
+from gridtwin.ingest.clocks import ClockMonitor, deduct_reading_delays
 from gridtwin.ingest.connection import GatewayConnection
 from gridtwin.ingest.good_copies import GoodCopyFinder
 from gridtwin.ingest.moved_gateways import BatchCopier
@@ -181,6 +181,8 @@ class Committer:
         )
         self.points.mark_batches(np.frombuffer(payload, np.uint8), results)
         self.clocks.check_leads(results, is_time_verified)
+        if not is_time_verified:  # Otherwise `now_us` is not the present time.
+            deduct_reading_delays(connections, results)
         self.clocks.check_lags(connections, payload, results, now_us, time.monotonic())
         self._shares.check_batches(results, self._log.free_bytes)
         flawless_count, reading_count, min_time_us, max_time_us = self._admission.admit_batches(

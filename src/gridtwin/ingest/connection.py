@@ -132,6 +132,10 @@ class GatewayConnection(asyncio.Protocol):
         if self._penalty_time_s - now_s > PENALTY_ALLOWANCE_S:
             self.suspend_reading(self._penalty_time_s - now_s - PENALTY_ALLOWANCE_S)
 
+    def get_silence_us(self) -> int:
+        """Return a time that has certainly passed since the arrival of every message that was read."""
+        return int(self._transport.get_extra_info("silence_s", 0.0) * 1e6)
+
     def send_control(self, message: wire.Control) -> None:
         self.write(wire.encode_control(message))
 

@@ -14,7 +14,8 @@ from typing import Any
 
 import structlog
 
-from gridtwin.protocol.gateway_sockets import configure_socket
+from gridtwin.protocol.gateway_sockets import configure_socket, read_silence_s
+from gridtwin.protocol.gateway_tls import has_handshake_backlog
 from gridtwin.runtime.config import Address
 from gridtwin.runtime.connection_limits import ConnectionLimiter, compute_connection_limit
 
@@ -24,6 +25,11 @@ SLICE_S = 0.001
 MAX_WRITE_BUFFER_BYTES = 1 << 16
 LISTEN_BACKLOG = 4096
 ACCEPT_BATCH_SIZE = 64
+SLOW_ROUND_S = 0.1
+SLOW_ACCEPT_BATCH_SIZE = 2
+"""After a slow round, or while handshakes wait for a thread. A slow node makes gateways open more connections, whose
+handshakes must not make it slower."""
+MAX_RUNNING_GAP_S = 0.5
 MAX_UNAUTHENTICATED_COUNT = 4096
 """In a reconnection storm, a node has fewer handshakes open than its shard has gateways."""
 
@@ -81,6 +87,12 @@ class PolledTransport(asyncio.Transport):
             self._unsent += data
             self._update_state()
 
+    def get_extra_info(self, name: str, default: Any = None) -> Any:
+        """With "silence_s", return a time that has certainly passed since the arrival of all data that was read."""
+        if name != "silence_s":
+            return default
+        return min(read_silence_s(self._socket), self._poller.measure_running_s())
+
     def send_unsent(self) -> None:
         try:
             del self._unsent[: self._socket.send(self._unsent)]
@@ -132,15 +144,18 @@ class PolledTransport(asyncio.Transport):
 
 
 class SocketPoller:
-    def __init__(self, address: Address, create_protocol: Callable[[Callable[[], None]], asyncio.Protocol]) -> None:
+    def __init__(
+        self, address: Address, create_protocol: Callable[[Callable[[], None]], asyncio.Protocol], uses_tls: bool
+    ) -> None:
         """`create_protocol` receives the function to call once the connection has presented a credential."""
         # Both have the same interface and event numbers, but the cost of poll grows with the idle sockets.
         self.selector: Any = select.epoll() if hasattr(select, "epoll") else select.poll()
         self._unauthenticated = ConnectionLimiter("gateway", compute_connection_limit(MAX_UNAUTHENTICATED_COUNT, 0.25))
-        self._create_protocol = create_protocol
+        self._create_protocol, self._uses_tls = create_protocol, uses_tls
         self._transports: dict[int, PolledTransport] = {}
         self.had_input = self.had_bulk_input = False
         """In the last `read_sockets`."""
+        self._resumed_s = self._running_s = time.monotonic()
         self.cpu_s = 0.0
         """A running total for `read_sockets`."""
         self._buffer = memoryview(bytearray(READ_SIZE))
@@ -152,6 +167,15 @@ class SocketPoller:
     def get_descriptor(self) -> int | None:
         """Return a descriptor that is readable while any socket is ready, if the system has one."""
         return self.selector.fileno() if hasattr(self.selector, "fileno") else None
+
+    def measure_running_s(self) -> float:
+        """Return the time since this process was last paused. After a pause of its machine, the kernel's timestamps
+        of the first packets can be too early by that long."""
+        now_s = time.monotonic()
+        if now_s - self._running_s > MAX_RUNNING_GAP_S:
+            self._resumed_s = now_s
+        self._running_s = now_s
+        return now_s - self._resumed_s
 
     def remove_socket(self, connection: socket.socket) -> None:
         del self._transports[connection.fileno()]
@@ -166,10 +190,11 @@ class SocketPoller:
         if hasattr(self.selector, "close"):
             self.selector.close()
 
-    async def read_sockets(self) -> None:
+    async def read_sockets(self, scheduled_s: float) -> None:
         transports, buffer, get_time_s = self._transports, self._buffer, time.monotonic
         slice_end_s, cpu_s = get_time_s() + SLICE_S, time.thread_time()
         is_bulk = can_accept = False
+        self.measure_running_s()
         ready = self.selector.poll(0)
         for descriptor, events in ready:
             transport = transports.get(descriptor)
@@ -199,14 +224,16 @@ class SocketPoller:
             if get_time_s() > slice_end_s:
                 self.cpu_s += time.thread_time() - cpu_s
                 await asyncio.sleep(0)
+                self.measure_running_s()
                 slice_end_s, cpu_s = get_time_s() + SLICE_S, time.thread_time()
         self.cpu_s += time.thread_time() - cpu_s
         if can_accept:  # Last, so that no descriptor of this round is reused within it.
-            self._accept_connections()
+            is_slow = self._uses_tls and (get_time_s() - scheduled_s > SLOW_ROUND_S or has_handshake_backlog())
+            self._accept_connections(SLOW_ACCEPT_BATCH_SIZE if is_slow else ACCEPT_BATCH_SIZE)
         self.had_input, self.had_bulk_input = bool(ready), is_bulk
 
-    def _accept_connections(self) -> None:
-        for _ in range(ACCEPT_BATCH_SIZE):
+    def _accept_connections(self, max_count: int) -> None:
+        for _ in range(max_count):
             try:
                 connection, (host, *_) = self._listener.accept()
             except OSError:  # None is waiting, or no descriptor is free; the next round tries again.

@@ -47,7 +47,7 @@ class RoundTimer:
                 return due_s
             if poller.had_bulk_input and due_s - now_s > 2 * BULK_POLL_INTERVAL_S:
                 await self._sleep(BULK_POLL_INTERVAL_S)
-                await poller.read_sockets()
+                await poller.read_sockets(now_s)
             else:
                 await self._sleep(due_s - now_s)
 

@@ -141,6 +141,9 @@ class TlsLayer(asyncio.Protocol, asyncio.Transport):
             else:
                 self._transport.write(self._outgoing.read())
 
+    def get_extra_info(self, name: str, default: Any = None) -> Any:
+        return self._transport.get_extra_info(name, default)
+
     def pause_reading(self) -> None:
         self._transport.pause_reading()
 
