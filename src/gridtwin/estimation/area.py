@@ -219,10 +219,17 @@ class Area:
             self.tables.doubts["added_variance"][rows], self.tables.doubts["is_rejected"][rows] = np.inf, True
             self.explainer.request_handover()
 
+    def normalize_frame(self, frame: Frame | None) -> Frame:
+        return normalize_frame(frame, self.index, self._frame_counts)
+
+    def repeat_frame(self, as_of_us: int, tie_table: RecordArray) -> None:
+        """Load the latest frame again, so that the next one follows an attempt of `as_of_us`."""
+        self.load_frame(self._frame, as_of_us, tie_table, True)
+
     def load_frame(self, frame: Frame | None, as_of_us: int, tie_table: RecordArray, is_live: bool) -> None:
         """Start an attempt."""
         self.inputs.has_frame, self.inputs.is_live, self._is_reset = frame is not None, is_live, False
-        self._frame = frame = normalize_frame(frame, self.index, self._frame_counts)
+        self._frame = frame = self.normalize_frame(frame)
         self._backups.select_gateways(frame.gateway_age_us)
         has_new_setting = False
         if self._has_settings:
@@ -253,19 +260,19 @@ class Area:
 
     def spread_restorations(self, frame: Frame | None, as_of_us: int, tie_table: RecordArray) -> bool:
         """Tell the neighbours of the closings in the next attempt's `frame`. Return whether any is new to them."""
-        frame = normalize_frame(frame, self.index, self._frame_counts)
+        frame = self.normalize_frame(frame)
         operations.record_operations(self.context.operations, frame.breakers, as_of_us)
         self._record_generator_starts()
         return operations.spread_restorations(self.context.operations, tie_table, as_of_us)
 
     def record_earlier_reports(self, frame: Frame, as_of_us: int) -> None:
-        frame = normalize_frame(frame, self.index, self._frame_counts)
+        frame = self.normalize_frame(frame)
         operations.record_operations(self.context.operations, self._load_settings(frame, False).breakers, as_of_us)
         self._setting_changes.record_changes(frame.quantities, as_of_us)
 
     def record_earlier_frame(self, frame: Frame, as_of_us: int) -> None:
         """Note the readings of an earlier time, so that those of the next attempt show their steps and repeats."""
-        frame, burst_filter = normalize_frame(frame, self.index, self._frame_counts), self.context.bursts
+        frame, burst_filter = self.normalize_frame(frame), self.context.bursts
         quantities = frame.quantities[: len(self._quantity_map)]
         if bursts.filter_quantities(burst_filter, quantities, frame.gateway_age_us, as_of_us)[0]:
             quantities = burst_filter.filtered

@@ -16,6 +16,7 @@ from gridtwin.estimation.boundary.merge_tree import MergeTreeSolver
 from gridtwin.estimation.explanations.explainer import Budget
 from gridtwin.estimation.explanations.model_errors import LEVEL_COUNT, choose_model_sigma
 from gridtwin.estimation.explanations.region import RegionBuilder
+from gridtwin.estimation.idleness import IdleStates
 from gridtwin.estimation.network.islands import resolve_islands
 from gridtwin.estimation.network.layout import (
     BOTH_CLOSED,
@@ -41,6 +42,8 @@ from gridtwin.model.state import ANALOG_DTYPE, BRANCH_COLUMNS, BREAKER_DTYPE, BU
 from gridtwin.model.system import System
 
 _REQUEST_SIZE = struct.Struct("<I")
+_WAKE_ROUND_INDEX = 1 << 9
+"""Of the first exchange's repetition, if only some workers were idle in it."""
 SUMMARY_DTYPE = np.dtype(
     [
         ("residual_score", "<f4"),
@@ -67,6 +70,10 @@ class _Assignment:
     """For each neighbouring worker: this worker's ends of the ties between the two."""
     far_slots: dict[int, IndexArray]
     """For each neighbouring worker: its ends of those ties."""
+
+
+def _normalize_frames(areas: list[Area], frames: Mapping[int, Frame | None]) -> dict[int, Frame | None]:
+    return {area.index: frames.get(area.index) and area.normalize_frame(frames[area.index]) for area in areas}
 
 
 class Estimator:
@@ -103,6 +110,7 @@ class Estimator:
         self._solver = create_solver(boundary)
         self._areas: dict[int, Area] = {}
         self._preloaded: dict[int, Frame] = {}
+        self._idle = IdleStates(self._builder.max_reading_age_us)
         self._searches: SearchScheduler | None = None
         """Of the latest attempt, if that is live."""
         self.unexplained_areas: list[int] = []
@@ -130,15 +138,21 @@ class Estimator:
 
     def adopt(self, area: int, state: State | None, checkpoint: bytes = b"") -> None:
         """Continue `area` from its last published state and checkpoint, instead of this estimator's own past."""
+        self._idle.clear()
         self.get_area(area).adopt_state(state, checkpoint)
 
     def create_checkpoints(self, areas: Iterable[int]) -> dict[int, bytes]:
         """Return the checkpoints that belong to the latest attempt's states."""
-        return {area: self.get_area(area).create_checkpoint() for area in areas}
+        cached = self._idle.checkpoints
+        checkpoints = {area: cached.get(area) or self.get_area(area).create_checkpoint() for area in areas}
+        if self._idle.is_repeating:
+            cached |= checkpoints
+        return checkpoints
 
     def reset(self) -> None:
         """Forget every estimate and verdict, so that the next result equals that of a new estimator."""
         self._searches, self.model_sigma = None, 0.0
+        self._idle.clear()
         self._tie_table["supply_time_ms"] = 0
         for area in self._areas.values():
             area.reset()
@@ -162,7 +176,7 @@ class Estimator:
         """Load some of the next live attempt's `frames` before the others arrive. No attempt may be running."""
         if self._searches is not None:
             self._searches.close_requests()
-        for index, frame in frames.items():
+        for index, frame in () if self._idle.is_idle else frames.items():
             self.get_area(index).load_frame(frame, int(as_of_us), self._tie_table, True)
             self._preloaded[index] = frame
 
@@ -187,6 +201,20 @@ class Estimator:
         if worker_index not in self._assignment.worker_areas:
             return {}
         areas = [self.get_area(index) for index in self._assignment.worker_areas[worker_index].tolist()]
+        first_round_index, idle = 0, self._idle
+        if is_live and idle.is_idle and idle.can_repeat(as_of_us, _normalize_frames(areas, frames)):
+            # An empty payload says so. Unless all are empty, this worker loads its frames and all exchange again.
+            workers = list(self._assignment.worker_areas)
+            payloads, _ = await gather_all(exchange, workers, worker_index, create_tag(0, 0), b"", {})
+            if not any(payloads.values()):
+                idle.as_of_us, idle.is_repeating, self.unexplained_areas = as_of_us, True, []
+                return dict(idle.states)
+            first_round_index = _WAKE_ROUND_INDEX
+        for area in areas if idle.is_repeating else ():
+            if area.index in idle.states:
+                area.repeat_frame(idle.as_of_us, self._tie_table)
+        was_empty = idle.states.keys() == {area.index for area in areas}
+        idle.clear()
         blocks = {area.index: area.block for area in areas}
         budget = Budget(0 if is_live else self.max_offline_solve_count)
         preloaded, self._preloaded = self._preloaded, {}
@@ -203,7 +231,7 @@ class Estimator:
             self._searches = searches
         else:
             await searches.complete_searches(workers, budget, 0)
-        apply_topology = await self._exchange_topology(attempt, areas, 0)
+        apply_topology = await self._exchange_topology(attempt, areas, first_round_index)
         is_exact = self._is_exact and not is_live and bool(self._summaries["is_cold"].mean() > 0.5)
         round_limit = COLD_ROUND_LIMIT if self._summaries["is_cold"].any() else WARM_ROUND_LIMIT
         round_limit = round_limit if is_live else OFFLINE_ROUND_LIMIT
@@ -248,6 +276,8 @@ class Estimator:
                 apply_topology = await self._exchange_topology(attempt, areas, 2 * round_index + 2)
                 is_changed[:] = True
         states = self._create_states(areas)
+        if is_live and self._summaries["is_silent"].all():
+            idle.record_attempt(int(as_of_us), _normalize_frames(areas, frames), states, was_empty)
         self.unexplained_areas = [a.index for a in areas if a.wants_evidence or a.explainer.is_searching]
         self._explain_residuals(areas)
         searches.finish_attempt()
@@ -372,6 +402,9 @@ class Estimator:
             private = {peer: tie_table[slots].tobytes() for peer, slots in assignment.shared_slots.items()}
         workers, tag = list(assignment.worker_areas), create_tag(round_index, 0)
         payloads, far_ends = await gather_all(attempt.exchange, workers, worker, tag, shared, private)
+        if not all(payloads.values()):
+            tag = create_tag(_WAKE_ROUND_INDEX, 0)
+            payloads, far_ends = await gather_all(attempt.exchange, workers, worker, tag, shared, private)
         for peer, ends in far_ends.items():
             tie_table[assignment.far_slots[peer]] = np.frombuffer(ends, _TIE_END_BYTES)
         summaries, suffixes = self._summaries.view(_SUMMARY_BYTES), {}

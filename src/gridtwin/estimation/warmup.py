@@ -13,6 +13,7 @@ from gridtwin.estimation.compilation import is_stage, record_signatures
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.explanations import residuals
 from gridtwin.estimation.explanations.warmup import load_search_kernels
+from gridtwin.estimation.idleness import is_frame_empty
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.estimation.network import islands
 from gridtwin.estimation.network.corrections import list_corrected_ties
@@ -81,6 +82,8 @@ def _call_fault_kernels(area: Area) -> None:
     convergence.drop_diverging_rows(tables, 1.0)
     convergence.mark_unexplained_buses(tables, context.scores, 1.0)
     area.create_checkpoint()
+    frame = area.normalize_frame(None)
+    is_frame_empty(frame.quantities, frame.breakers, frame.gateway_age_us, state.breakers)
 
 
 def call_kernels() -> None:
