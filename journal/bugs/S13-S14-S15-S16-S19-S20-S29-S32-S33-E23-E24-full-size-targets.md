@@ -22,3 +22,5 @@ It still makes every request, and now accepts status 410 only for data that may 
 
 **Memory from fault to fault.** On 9,000 buses, four rounds of a paused worker, a killed log node, a killed worker and a paused API node took 200 s. After the first round, no worker, log node,
 API node or sequencer grew by over 12 MiB, apart from the replica that fills its scanner's ring of 192 MiB. History nodes grew by 28 and 56 MiB, in a few jumps. Full size was not run.
+
+With ten model changes on that grid, the API and log nodes grew by 50 to 80 MiB during the first three and then stayed level, and the workers did not grow.
