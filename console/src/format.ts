@@ -63,6 +63,7 @@ export const REASON_TEXTS = [
   "other readings contradict it",
   "a crew reported it",
   "only one gateway's exact zeros report it dead, and failed inputs read the same",
+  "it has no sensor and no crew report; the estimate assumes its normal position",
 ];
 
 /** Indexed by gridtwin.model.frame.Evidence. */

@@ -10,6 +10,7 @@ from gridtwin.estimation.boundary.exchange import create_memory_exchanges
 from gridtwin.estimation.boundary.placement import assign_areas
 from gridtwin.model.assembly import build_system
 from gridtwin.model.grid import get_end_buses
+from gridtwin.model.importers.switches import add_manual_points
 from gridtwin.model.sensors import Position, SensorKind
 from gridtwin.model.state import Label, concatenate_states
 from gridtwin.model.tables import select_rows
@@ -26,6 +27,14 @@ def create_substations(layout=None, name="case57", area_count=2):
     sensors = create_sensors(grid, 20 * len(grid.buses), len(grid.buses) // 6, 1)
     sensors = select_rows(sensors, sensors.kind != SensorKind.ANGLE_DEG)
     return build_system(*add_substations(grid, sensors, 1, layout), area_count)
+
+
+def remove_statuses(system, switches, area_count=1):
+    """Return `system` with manual points instead of the sensors of `switches`."""
+    is_removed = (system.sensors.kind == SensorKind.BREAKER) & np.isin(system.sensors.element_index, switches)
+    return build_system(
+        system.grid, add_manual_points(system.grid, select_rows(system.sensors, ~is_removed)), area_count
+    )
 
 
 def create_switched_case(system, operated=(), seed=0, **options):

@@ -22,8 +22,8 @@ from tests.topology.support import (
     find_loaded_line,
     get_position,
     list_line_breakers,
+    remove_statuses,
 )
-from tests.topology.test_offline import remove_statuses
 
 FALSE_VALUE_ATTEMPT_COUNT = 4
 """A value may be wrong for 1 s."""

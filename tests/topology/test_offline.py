@@ -7,10 +7,8 @@ import pytest
 
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.model.assembly import build_system
-from gridtwin.model.importers.switches import add_manual_points
 from gridtwin.model.sensors import Position, SensorKind
 from gridtwin.model.state import Label, Reason, ValueFlag
-from gridtwin.model.tables import select_rows
 from gridtwin.simulator.substations import LAYOUTS, BayFinder
 from gridtwin.topology.estimator import create_estimator
 from gridtwin.topology.groups import SwitchGroups
@@ -25,6 +23,7 @@ from tests.topology.support import (
     find_loaded_line,
     get_position,
     list_line_breakers,
+    remove_statuses,
     set_report,
 )
 
@@ -90,12 +89,6 @@ def test_split_with_a_stuck_coupler_status_gives_no_false_value():
     coupler = find_loaded_coupler(system)
     case = set_report(create_switched_case(system, [coupler]), coupler, Position.CLOSED)
     assert_no_false_value(case, estimate_offline(case))
-
-
-def remove_statuses(system, switches):
-    is_removed = (system.sensors.kind == SensorKind.BREAKER) & np.isin(system.sensors.element_index, switches)
-    sensors = add_manual_points(system.grid, select_rows(system.sensors, ~is_removed))
-    return build_system(system.grid, sensors, 1)
 
 
 def test_switch_without_a_sensor_is_inferred_or_shown_as_assumed():

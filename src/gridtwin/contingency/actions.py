@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridtwin.errors import InvalidInputError, NotFoundError
+from gridtwin.model.grid import Branches, Generators
 from gridtwin.model.system import System
 from gridtwin.protocol.what_if import Action
 
@@ -34,10 +35,10 @@ class ActionResolver:
                 row = _find_row(self.breaker_ids, action)
                 ends = [(int(breakers.branch_index[row]), int(breakers.side[row]))]
             elif action.type == "lose_branch":
-                row = _find_row(grid.branches.id, action)
+                row = _find_element(grid.branches, action)
                 ends = [(row, 0), (row, 1)]
             elif action.type == "lose_generator":
-                outage.generator_indices.append(_find_row(grid.generators.id, action))
+                outage.generator_indices.append(_find_element(grid.generators, action))
             else:
                 names = grid.substations.name
                 row = _find_row(np.arange(len(names)) if isinstance(action.id, int) else names, action)
@@ -50,6 +51,11 @@ class ActionResolver:
                 if outage.end_positions.setdefault(end, is_closed) != is_closed:
                     raise InvalidInputError(f"{action.type} id={action.id!r} contradicts an earlier action")
         return outage
+
+
+def _find_element(table: Branches | Generators, action: Action) -> int:
+    is_number = str(action.id).removeprefix("-").isdecimal()
+    return _find_row(table.id if is_number or not action.id else table.source_id, action)
 
 
 def _find_row(ids: NDArray[Any], action: Action) -> int:

@@ -46,7 +46,7 @@ class ReducedPastEstimate(PastEstimate):
         for version in filter(None, versions):
             for area, state in enumerate(split_state(system, version.state)):
                 compact.list_published_needs(area, state, needs)
-        self._reduction = reduction = cache.reductions.get_reduction(system, needs >= Need.SUSPECT)
+        self._reduction = reduction = cache.reductions.get_reduction(system, needs >= Need.USEFUL)
         self._base_states = {} if base is None else dict(enumerate(split_state(system, base.state)))
         self._reduced_frames: dict[int, Mapping[int, Frame]] = {}
         reduced_versions = [self._contract_version(version) for version in versions]
@@ -64,7 +64,8 @@ class ReducedPastEstimate(PastEstimate):
         if version is None:
             return None
         states = enumerate(split_state(self._reduction.groups.system, version.state))
-        return replace(version, state=concatenate_states([self._reduction.contract_state(*item) for item in states]))
+        state = concatenate_states([self._reduction.contract_state(*item) for item in states])
+        return replace(version, state=state)
 
     def add_base_frames(self, base_frames: Mapping[int, Frame]) -> None:
         super().add_base_frames(self._reduce_frames(base_frames))

@@ -52,6 +52,9 @@ def find_element_id(model: GridModel, kind: str, text: str) -> int | str:
     ids, model_names = tables[kind]
     if kind == "breaker" and text in ids:
         return text
+    source_ids = {"bus": model.buses.source_id, "branch": model.branches.source_id}.get(kind, [])
+    if text and text in source_ids:
+        return ids[source_ids.index(text)]
     display_names, needle = list_display_names(model, kind), _normalize(text)
     nouns = [BRANCH_KIND_NAMES[code] for code in model.branches.kind] if kind == "branch" else [kind] * len(ids)
     rows = [

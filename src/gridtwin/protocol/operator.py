@@ -84,6 +84,8 @@ class BusColumns(msgspec.Struct):
     min_voltage_pu: list[float | None]
     max_voltage_pu: list[float | None]
     is_zero_injection: list[bool]
+    source_id: list[str] = []
+    """The identifiers of a RAW, CGMES or XIIDM file. The list is empty for other models, as are those below."""
 
 
 class BranchColumns(msgspec.Struct):
@@ -102,6 +104,9 @@ class BranchColumns(msgspec.Struct):
     """If not null, the rating is a current: the one that carries `rating_mva` at this voltage."""
     to_rating_voltage_pu: list[float | None] = []
     """If not null, it replaces `rating_voltage_pu` at the to end. An end with 0 has no limit."""
+    source_id: list[str] = []
+    switch_kind: list[int] = []
+    """0 is no switch, 1 one of unstated kind, 2 a breaker, 3 a disconnector and 4 a load-break switch."""
 
 
 class BreakerColumns(msgspec.Struct):
@@ -110,11 +115,14 @@ class BreakerColumns(msgspec.Struct):
     side: list[int]
     """0 is the from end and 1 the to end."""
     gateway_index: list[int]
+    is_manual: list[bool] = []
+    """True for a switch without a sensor, which only crew reports and flows decide. Empty if there is none."""
 
 
 class GeneratorColumns(msgspec.Struct):
     id: list[int]
     bus_index: list[int]
+    source_id: list[str] = []
 
 
 class ShuntColumns(msgspec.Struct):

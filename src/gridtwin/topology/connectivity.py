@@ -26,7 +26,7 @@ def is_assumed(switch: RecordArray, report: RecordArray) -> bool:
     return bool(switch["is_manual"] and report["evidence"] == NO_REPORT)
 
 
-@compile_helper
+@compile_inline
 def read_positions(group: Group, scratch: Scratch, reports: RecordArray) -> int:
     """Set `positions` from a frame's breakers, and return the number of unknown ones."""
     unknown_count = 0
@@ -117,7 +117,7 @@ def sum_counts(group: Group, scratch: Scratch) -> None:
             visits[visit.parent].second_count += visit.second_count
 
 
-@compile_helper
+@compile_inline
 def choose_mains(group: Group, scratch: Scratch) -> None:
     """Choose each section's main component: the one with the most terminals, if it has two, or else the busbar's."""
     visits, mains = scratch.visits, scratch.mains

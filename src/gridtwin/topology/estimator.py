@@ -16,6 +16,7 @@ from gridtwin.model.system import System, list_area_rows
 from gridtwin.topology.agreement import GroupSet, Proposal, decide_expansion
 from gridtwin.topology.groups import SwitchGroups, has_topology
 from gridtwin.topology.layout import Need
+from gridtwin.topology.reduced_system import reduce_system
 from gridtwin.topology.reduction import Reduction
 
 SUSPICION_US = 1_000_000
@@ -24,7 +25,7 @@ SETTLING_US = 750_000
 """A suspect group stays withheld for this long after its expansion: the time in which a search must end."""
 RETENTION_US = 60_000_000
 """A group stays expanded for at least this long after its last need, since a switching order has several steps."""
-MAX_IMMEDIATE_BUS_COUNT = 1_000
+MAX_IMMEDIATE_BUS_COUNT = 300
 """A reduced system up to this size is replaced within the attempt. A larger one is prepared beside the attempts."""
 STEPS_PER_ATTEMPT = 2
 """Of that preparation, so that it also ends on a worker without idle time."""
@@ -131,9 +132,9 @@ class TopologyEstimator:
 
     def advance_deferred_search(self) -> bool:
         """Also prepares the next reduced system, and frees the previous one."""
-        if self._candidate is not None and self._candidate.advance_preparation():
+        if self._active.estimator.advance_deferred_search():
             return True
-        return self._active.estimator.advance_deferred_search() or self._release_step()
+        return (self._candidate is not None and self._candidate.advance_preparation()) or self._release_step()
 
     def record_earlier_reports(self, as_of_us: int, frames: Mapping[int, Frame]) -> None:
         self._earlier_reports.append((as_of_us, frames))
@@ -261,17 +262,16 @@ class TopologyEstimator:
             if decision.candidate is not None:
                 self._candidate = _Candidate(decision.candidate, self._prepare_variant(decision.candidate, areas))
 
-    def _create_reduction(self, expanded: GroupSet) -> Reduction:
-        is_expanded = np.zeros(len(self._groups.groups), np.bool_)
-        is_expanded[list(expanded)] = True
-        return Reduction(self._groups, is_expanded)
+    def _select_groups(self, expanded: GroupSet) -> BoolArray:
+        return np.isin(np.arange(len(self._groups.groups)), list(expanded))
 
     def _create_variant(self, expanded: GroupSet) -> _Variant:
-        reduction = self._create_reduction(expanded)
+        reduction = Reduction(self._groups, self._select_groups(expanded))
         return _Variant(expanded, reduction, self._create_inner(reduction.system))
 
     def _prepare_variant(self, expanded: GroupSet, areas: list[int]) -> Iterator[_Variant | None]:
-        reduction = self._create_reduction(expanded)
+        is_expanded = self._select_groups(expanded)
+        reduction = Reduction(self._groups, is_expanded, (yield from reduce_system(self._groups, is_expanded)))
         yield None
         estimator = self._create_inner(reduction.system)
         for area in areas:
@@ -301,7 +301,8 @@ class TopologyEstimator:
     def _hand_over(self, area: int, checkpoint: bytes) -> None:
         _, reduction, estimator = self._active
         state = self._states.get(area)
-        estimator.adopt(area, None if state is None else reduction.contract_state(area, state), checkpoint)
+        start = None if state is None else reduction.contract_state(area, state)
+        estimator.adopt(area, start, checkpoint)
 
     def _discard_candidate(self) -> None:
         if self._candidate is not None and self._candidate.variant is not None:

@@ -3,7 +3,7 @@
 import math
 
 from gridtwin.arrays import RecordArray
-from gridtwin.estimation.compilation import compile_helper, compile_inline
+from gridtwin.estimation.compilation import compile_inline
 from gridtwin.topology.cells import (
     BREAKER_OPEN,
     DE_ENERGIZED,
@@ -47,7 +47,7 @@ def _add_outflow(scratch: Scratch, node: int, p: RecordArray, q: RecordArray, si
     flows[node, CRITICAL_COUNT] += (p["flags"] | q["flags"]) & CRITICAL
 
 
-@compile_helper
+@compile_inline
 def sum_outflows(group: Group, scratch: Scratch, reduced: StateTables, state: StateTables, tolerance_mw: float) -> None:
     """Set each node's row of `flows` to the power that leaves the group from its subtree. It follows `write_nodes`.
 
@@ -120,7 +120,7 @@ def _write_loading(switch: RecordArray, state: StateTables, bus: int) -> None:
         write_unknown(loading, UNOBSERVABLE)
 
 
-@compile_helper
+@compile_inline
 def write_switch_flow(group: Group, scratch: Scratch, index: int, state: StateTables) -> None:
     """Write switch `index`'s row of `state.branches`, from the side of it that gives the smaller sigma."""
     switch, flows, position = group.switches[index], scratch.flows, scratch.positions[index]

@@ -12,6 +12,7 @@ from gridtwin.topology.connectivity import (
     OVERRIDE,
     REQUIRED,
     SUSPECT,
+    USEFUL,
     classify_bays,
     get_group,
     is_assumed,
@@ -38,7 +39,7 @@ def is_fused(group: Group, scratch: Scratch, node: int) -> bool:
     return bool(not row.is_satellite and scratch.visits[scratch.visits[node].component].section == row.section)
 
 
-@compile_helper
+@compile_inline
 def measure_voltage_spread(group: Group, scratch: Scratch, section: int, quantities: RecordArray) -> float:
     """Return the difference between the section's highest and lowest voltage readings, or 0 if noise explains it."""
     lowest, highest, variance = math.inf, -math.inf, 0.0
@@ -52,13 +53,23 @@ def measure_voltage_spread(group: Group, scratch: Scratch, section: int, quantit
 
 
 @compile_inline
+def get_voltage_age(group: Group, quantities: RecordArray) -> int:
+    """Return the age of the group's newest voltage reading."""
+    age_us = NO_AGE_US
+    for node in group.nodes:
+        if is_usable(quantities, node.voltage_row):
+            age_us = min(age_us, int(quantities[node.voltage_row].newest_age_us))
+    return age_us
+
+
+@compile_inline
 def _clear_quantity(row: RecordArray) -> None:
     row["value"] = row["variance"] = math.nan
     row["newest_age_us"] = row["oldest_age_us"] = NO_AGE_US
     row["sensor_count"] = row["flags"] = row["fingerprint"] = 0
 
 
-@compile_helper
+@compile_inline
 def _fuse_readings(group: Group, scratch: Scratch, quantities: RecordArray, reduced: RecordArray) -> int:
     """Give each section the weighted mean of its voltage readings and its newest angle reading. Return the Need."""
     for section in group.sections:
@@ -141,7 +152,7 @@ def _find_last_positions(group: Group, scratch: Scratch, reports: RecordArray) -
     read_positions(group, scratch, reports)
 
 
-@compile_helper
+@compile_inline
 def report_bays(group: Group, scratch: Scratch, reports: RecordArray, reduced: RecordArray, is_compact: bool) -> int:
     """Write the rows of the group's bay breakers, and return its Need."""
     has_unknown = read_positions(group, scratch, reports) > 0
@@ -179,7 +190,7 @@ def report_bays(group: Group, scratch: Scratch, reports: RecordArray, reduced: R
             row.evidence, row.evidence_age_us, row.sensor_position = OVERRIDE, NO_AGE_US, UNKNOWN
         else:
             row.evidence, row.evidence_age_us = FRESH, min(fresh_age_us, bay.change_age_us)
-    return 0 if need == SUSPECT and fresh_age_us < 0 else need
+    return USEFUL if has_unknown and fresh_age_us < 0 and need != REQUIRED else need
 
 
 @compile_entry
@@ -205,5 +216,7 @@ def reduce_frame(
     for index in range(len(tables.groups)):
         group, is_compact = get_group(tables, index), not tables.groups[index].is_expanded
         needs[index] = report_bays(group, scratch, reports, reduced_reports, is_compact)
+        if needs[index] == USEFUL and get_voltage_age(group, quantities) == NO_AGE_US:
+            needs[index] = 0
         if is_compact:
             needs[index] = max(needs[index], _fuse_readings(group, scratch, quantities, reduced_quantities))

@@ -257,7 +257,7 @@ class SwitchGroups:
     def load_injections(self, area: int, state: State, memory_mw: FloatArray) -> None:
         """Set the area's items of `memory_mw`, each terminal's last significant injection, from a published `state`.
 
-        A resident whose voltage is withheld may have had any injection before its bay was doubted.
+        A resident without an injection, and with a doubted bay, may have had any injection before.
         """
         groups = self.groups[slice(*self.group_start[area : area + 2])]
         rows = np.arange(groups["terminal_start"][0], groups["terminal_stop"][-1]) if len(groups) else np.arange(0)
@@ -266,7 +266,12 @@ class SwitchGroups:
         power = cells[:, BUS_COLUMNS.index("p_injection_mw")]
         is_significant = np.abs(power["value"]) > layout.REMEMBERED_SIGMAS * power["sigma"]
         memory_mw[rows] = np.where(is_significant, np.abs(power["value"]), 0.0)
-        memory_mw[rows[~is_significant & (cells["reason"][:, 0] == Reason.TOPOLOGY_UNKNOWN)]] = np.inf
+        group = self.groups[self.bus_group[self.bays.bus[rows]]]
+        links = self.nodes["link_start"][group["node_start"] + self.terminals["node"][rows]] + 2 * group["switch_start"]
+        breakers = self.switches["breaker"][group["switch_start"] + self.links["switch"][links]]
+        is_doubted = (state.breakers["reason"][breakers] == Reason.CONTRADICTED) & (np.abs(power["value"]) >= 0)
+        is_doubted &= ~self.system.grid.buses.is_zero_injection[self.bays.bus[rows]] & (cells["label"][:, 0] == 0)
+        memory_mw[rows[is_doubted & ~is_significant]] = np.inf
 
     @property
     def max_group_size(self) -> int:

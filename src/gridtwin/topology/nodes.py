@@ -31,7 +31,7 @@ COVERED_FRACTION = 0.2
 _ZERO = int(QuantityFlag.ZERO)
 
 
-@compile_helper
+@compile_inline
 def validate_sections(group: Group, scratch: Scratch, reduced: StateTables, is_regular: bool) -> None:
     """Set `is_valid` of the sections whose bus describes their main component. It follows `choose_mains`."""
     visits, mains = scratch.visits, scratch.mains
@@ -59,7 +59,7 @@ def invalidate_joinable_sections(group: Group, scratch: Scratch) -> None:
                 mains[index].is_valid = mains[other].is_valid = False
 
 
-@compile_helper
+@compile_inline
 def mark_borders(group: Group, scratch: Scratch, reports: RecordArray) -> None:
     """Set the flags of each component that describe the switches around it."""
     visits = scratch.visits
@@ -187,7 +187,7 @@ def _label_fused_voltage(node: RecordArray, readings: Readings, state: StateTabl
         remove_observation(angle)
 
 
-@compile_helper
+@compile_inline
 def _write_injections(
     group: Group, scratch: Scratch, readings: Readings, reduced: StateTables, state: StateTables
 ) -> int:
@@ -231,7 +231,7 @@ def _write_injections(
     return need
 
 
-@compile_helper
+@compile_inline
 def write_nodes(
     group: Group, scratch: Scratch, readings: Readings, reduced: StateTables, state: StateTables, age_us: int
 ) -> int:
@@ -261,7 +261,7 @@ def write_nodes(
     return max(need, _write_injections(group, scratch, readings, reduced, state))
 
 
-@compile_helper
+@compile_inline
 def has_unexplained_readings(group: Group, reduced: StateTables) -> bool:
     """Return whether the estimator has given up on a section, or has rejected the sensors of two of its elements."""
     count = 0

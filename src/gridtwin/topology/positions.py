@@ -75,7 +75,7 @@ def get_change_age(group: Group, reports: RecordArray) -> int:
     return age_us
 
 
-@compile_helper
+@compile_inline
 def has_injection_ended(terminal: RecordArray, cells: RecordArray, readings: Readings, memory_mw: FloatArray) -> bool:
     """`cells` are the bus's. `memory_mw` starts with its last significant injection, which a gradual decline clears."""
     cell = cells[2]
@@ -92,7 +92,7 @@ def has_injection_ended(terminal: RecordArray, cells: RecordArray, readings: Rea
     return bool(has_ended and not is_significant(cells[3], readings.min_power_mw))
 
 
-@compile_helper
+@compile_inline
 def _judge_resident(
     group: Group, scratch: Scratch, index: int, readings: Readings, reduced: StateTables, memory_mw: FloatArray
 ) -> int:
@@ -202,7 +202,7 @@ def _doubt_switches_between_voltages(group: Group, scratch: Scratch, section: in
             _doubt_switch(scratch, index, DOUBTED)
 
 
-@compile_helper
+@compile_inline
 def _doubt_isolation(group: Group, scratch: Scratch, readings: Readings) -> bool:
     """Doubt the openings around a component without a source that has read as live since. Return whether any has."""
     is_found = False
@@ -222,7 +222,7 @@ def _doubt_isolation(group: Group, scratch: Scratch, readings: Readings) -> bool
     return is_found
 
 
-@compile_helper
+@compile_inline
 def judge_switches(
     group: Group, scratch: Scratch, readings: Readings, reduced: StateTables, memory_mw: FloatArray
 ) -> bool:
@@ -306,7 +306,7 @@ def infer_positions(group: Group, scratch: Scratch) -> None:
             scratch.verdicts[only] += INFERRED
 
 
-@compile_helper
+@compile_inline
 def get_evidence_age(group: Group, reduced: StateTables) -> int:
     """Return the age of the oldest evidence for the group's bay breakers."""
     age_us = -1

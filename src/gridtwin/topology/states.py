@@ -1,8 +1,9 @@
 """Converts an area's state between the rows of the reduced system and those of the whole one."""
 
 from gridtwin.arrays import BoolArray, ByteArray, FloatArray, RecordArray
-from gridtwin.estimation.compilation import compile_entry, compile_helper
+from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline
 from gridtwin.model.frame import NO_AGE_US
+from gridtwin.model.gateways import MAX_LATENESS_US
 from gridtwin.model.state import Reason
 from gridtwin.topology.cells import BREAKER_OPEN, CONTRADICTED, DETERMINED, OBSERVED, write_value
 from gridtwin.topology.connectivity import (
@@ -17,7 +18,7 @@ from gridtwin.topology.connectivity import (
 )
 from gridtwin.topology.expanded import review_expanded_group
 from gridtwin.topology.flows import sum_outflows, write_switch_flow
-from gridtwin.topology.frames import MAX_VOLTAGE_SPREAD_PU, measure_voltage_spread
+from gridtwin.topology.frames import MAX_VOLTAGE_SPREAD_PU, get_voltage_age, measure_voltage_spread
 from gridtwin.topology.layout import (
     BRANCH_END,
     CLOSED,
@@ -55,7 +56,7 @@ IMBALANCE_RATIO = 8.0
 """In units of MIN_POWER_PU. A published bus must balance within 0.001 per unit."""
 
 
-@compile_helper
+@compile_inline
 def _is_opening_checked(group: Group, scratch: Scratch, index: int, reduced: StateTables) -> bool:
     """Return whether open switch `index` alone separates a terminal whose meters would show its closing."""
     switch, visits = group.switches[index], scratch.visits
@@ -67,7 +68,7 @@ def _is_opening_checked(group: Group, scratch: Scratch, index: int, reduced: Sta
     return bool(terminal.kind != RESIDENT and reduced.breakers[terminal.breaker].flags & CRITICAL == 0)
 
 
-@compile_helper
+@compile_inline
 def _expand_group(
     group: Group, scratch: Scratch, readings: Readings, reduced: StateTables, state: StateTables, memory_mw: FloatArray
 ) -> int:
@@ -102,7 +103,8 @@ def _expand_group(
         has_report |= row.label == OBSERVED or row.reason == CONTRADICTED
     need = _SUSPECT if has_unexplained_readings(group, reduced) else need
     # While its gateway is silent, the estimator would not know more about the group.
-    return need if has_report else min(need, USEFUL)
+    is_silent = not has_report and get_voltage_age(group, readings.quantities) > MAX_LATENESS_US
+    return min(need, USEFUL) if is_silent else need
 
 
 @compile_entry
