@@ -82,6 +82,7 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [breaker-tests](breaker-tests.md) | Testing statuses against flows. Its rules are **replaced** by competing-explanations and topology-doubts. |
 | [competing-explanations](competing-explanations.md) | One search instead of 45 rules. Its profile of a change is **mostly replaced** by event-alignment. |
 | [event-alignment](event-alignment.md) | Advancing old readings by fitted events |
+| [topology-processor](topology-processor.md) | Node-breaker substations ahead of the estimator; RAW, CGMES and XIIDM; `model check` |
 | [topology-doubts](topology-doubts.md) | Wrong positions that leave no residual |
 | [protection-levels](protection-levels.md) | Sigmas that cover a second, hidden fault |
 | [line-parameter-errors](line-parameter-errors.md) | One level of impedance error for the whole grid |
