@@ -6,19 +6,22 @@ import pytest
 
 from gridtwin.errors import UnavailableError
 from gridtwin.log.entries import Entry
+from gridtwin.runtime.config import EstimationConfig
 from gridtwin.telemetry.columns import decode_columns, split_frames
 from gridtwin.telemetry.crew_reports.core import Cursor
 from gridtwin.telemetry.crew_reports.messages import SummaryRequest
+from gridtwin.telemetry.frame_queue import FrameQueue
 from gridtwin.telemetry.messages import FramesRequest, ProgressRequest, ShardProgress
 from gridtwin.telemetry.service import FrameService
 from gridtwin.telemetry.table import TelemetryTable
 from tests.telemetry.support import GATEWAY_IDS, NOW_US, FrameView, create_payload, create_system
 
 
-def create_service(min_complete_age_s=0.0, notify_peer=lambda notice: None, expedite_commits=None):
+def create_service(min_complete_age_s=0.0, notify_peer=lambda notice: None, expedite_commits=None, lag_ms=0.0):
     clock = SimpleNamespace(get_time_us=lambda: NOW_US)
     node, peer = SimpleNamespace(name="a"), SimpleNamespace(name="b")
-    context = SimpleNamespace(system=create_system(), config=SimpleNamespace(shard_count=1), node=node, clock=clock)
+    config = SimpleNamespace(shard_count=1, estimation=EstimationConfig(as_of_lag_ms=lag_ms))
+    context = SimpleNamespace(system=create_system(), config=config, node=node, clock=clock)
     replica = SimpleNamespace(
         shard=0,
         is_complete=lambda max_age_s: max_age_s >= min_complete_age_s,
@@ -80,6 +83,29 @@ async def test_frames_are_built_without_flushes_that_do_not_arrive_in_time():
     add_flushes(service, -0.03)
     response = await service._handle_frames(FramesRequest([0, 1], NOW_US - 10_000, [], "", 0.01))
     assert set(decode_columns(response.columns, {}).gateway_age_us) == {20_000}
+
+
+async def test_frames_wait_for_the_configured_lag_even_if_no_gateway_is_awaited():
+    service = create_service(lag_ms=500.0)
+    response = asyncio.ensure_future(service._handle_frames(FramesRequest([0], NOW_US - 490_000, [], "", 60.0)))
+    await asyncio.sleep(0.03)
+    assert not response.done()
+    service._context.clock.get_time_us = lambda: NOW_US + 10_000
+    assert (await response).cut == b"cut"
+
+
+async def test_each_response_leaves_before_the_next_is_built():
+    queue, events = FrameQueue(lambda: 0), []
+
+    async def build_frames(rank):
+        await queue.wait_for_turn(0, 60.0, rank)
+        events.append(("built", rank))
+
+    tasks = [asyncio.create_task(build_frames(rank)) for rank in (2, 0, 1)]
+    for task, rank in zip(tasks, (2, 0, 1), strict=True):
+        task.add_done_callback(lambda _, rank=rank: events.append(("sent", rank)))
+    await asyncio.wait(tasks)
+    assert events == [(name, rank) for rank in range(3) for name in ("built", "sent")]
 
 
 async def test_the_urgent_requests_of_one_attempt_expedite_the_commits_once():

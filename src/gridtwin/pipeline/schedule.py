@@ -15,9 +15,10 @@ MAX_EXTRA_LAG_US = 1_500_000
 """The lag adds to the time for which a silent gateway's breaker can be shown wrong, which must stay below 5 s."""
 MAX_LAG_STEP_US = 350_000
 """From one attempt to the next. A replica declines an as-of time that is LAG_MARGIN_US older than the last one was."""
-MAX_LEAD_US = 80_000
-"""An attempt for a step starts up to this far ahead of the watermarks. Its requests wait on the log nodes, which apply
-the readings meanwhile, and answer as soon as the last flush is visible."""
+MAX_LEAD_US = 100_000
+EARLY_START_US = 25_000
+"""An attempt for a step starts up to MAX_LEAD_US ahead of the watermarks, and this long before its last flush is due.
+Its requests wait on the log nodes, which apply the earlier readings meanwhile."""
 STALL_TIMEOUT_S = 0.05
 """A watermark that has not advanced for this long, beyond the polling interval, is not expected to advance soon."""
 STEP_NOTICE_S = 0.1
@@ -79,7 +80,7 @@ class AttemptSchedule:
 
     def get_delay_s(self, now_s: float, clock_us: int) -> float:
         """Return when `plan_attempt`, which has just returned None, may return a plan without further progress."""
-        step_delay_s = (min(self._step_times_us, default=math.inf) + self._min_lag_us - clock_us) / 1e6
+        step_delay_s = (min(self._step_times_us, default=math.inf) + self._min_lag_us - EARLY_START_US - clock_us) / 1e6
         delays_s = step_delay_s, self._get_due_time_s(False, False) - now_s, self._get_due_time_s(True, False) - now_s
         return min((delay_s for delay_s in delays_s if delay_s > 0), default=math.inf)
 
@@ -93,13 +94,14 @@ class AttemptSchedule:
         """
         newest_us = clock_us - self._min_lag_us
         oldest_us = newest_us - min(self.extra_lag_us + MAX_LAG_STEP_US, MAX_EXTRA_LAG_US)
-        complete_us = expected_us = reachable_us = clock_us
+        complete_us = expected_us = newest_us
+        reachable_us = newest_us + EARLY_START_US * bool(self._watermarks)
         for time_us, advanced_at_s in self._watermarks.values():
             is_advancing = now_s - advanced_at_s <= self._stall_timeout_s
             elapsed_us = int((now_s - advanced_at_s) * 1e6) * is_advancing
             complete_us, expected_us = min(complete_us, time_us), min(expected_us, time_us + elapsed_us)
             reachable_us = min(reachable_us, time_us + max(elapsed_us, MAX_LEAD_US * is_advancing))
-        max_step_us = max(min(reachable_us, newest_us), oldest_us)
+        max_step_us = max(reachable_us, oldest_us)
         due_steps_us = [time_us for time_us in self._step_times_us if time_us <= max_step_us]
         is_new_step = max(due_steps_us, default=0) > previous_as_of_us
         is_isolated_step = is_new_step and self._step_started_at_s < self._started_at_s
@@ -109,8 +111,8 @@ class AttemptSchedule:
         if due_steps_us:
             first_step_us = min((time_us for time_us in due_steps_us if time_us > previous_as_of_us), default=0)
             target_us = max(first_step_us, expected_us)
-        # A step may lie anywhere in its millisecond.
-        target_us = -(-min(target_us, newest_us) // 1000) * 1000 if is_new_step else min(target_us, newest_us)
+        if is_new_step:  # A step may lie anywhere in its millisecond.
+            target_us = -(-target_us // 1000) * 1000
         as_of_us = max(max(target_us, oldest_us) // 1000 * 1000, previous_as_of_us + 1000)
         self._step_times_us = {time_us for time_us in self._step_times_us if time_us > as_of_us}
         self._started_at_s, self.extra_lag_us = now_s, max(newest_us - as_of_us, 0)
