@@ -32,7 +32,7 @@ The roofline is the heartbeats, 20 commits, and the two reads that P6 needs for 
 | Change | Requests a second |
 |---|---|
 | **A relay.** An etcd node collects all nodes' polls for up to 200 ms, and reads their keys in one transaction. The read starts after the requests, so it stays linearizable. | About 200 to 11 |
-| Concurrent reads of one client share a transaction | A checked read takes 4 instead of 6 |
+| Concurrent reads of one client share a transaction, as do a key and the head and count that check it | A checked read takes 2 instead of 6 |
 | The alarm list is read only on demand, and the head by one loop of an API node instead of two | About 30 fewer, by count |
 | `GOMAXPROCS=1` up to 50 nodes | |
 
@@ -44,7 +44,8 @@ The roofline is the heartbeats, 20 commits, and the two reads that P6 needs for 
 | Asking one member while a value is unchanged | A damaged member could confirm an old value |
 | A gRPC client | A new dependency for at most half of the rest |
 
-What remains comes from clients: a stored answer takes about 26 requests, and each checked read could take 2 if the key and its check shared a transaction.
+On a quarter of the storm, with all of its clients and queries, etcd went from 0.96 to 0.55 cores before checked reads had one transaction (one pair of runs; the host withheld 1.7 cores in the second).
+What remains comes from clients: the head for each request of the latest version, and about 24 requests for each stored answer.
 
 ## The commit
 

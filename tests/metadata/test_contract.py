@@ -9,7 +9,9 @@ from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.metadata.factory import create_store
 from gridtwin.metadata.limits import MAX_VALUE_BYTES
 from gridtwin.metadata.memory import MemoryStore
+from gridtwin.runtime.metadata_store import read_in_order
 from tests.metadata.support import RetryingStore, run_store_nodes
+from tests.polling import retry_while_unavailable
 
 
 @pytest.fixture(scope="module", params=["memory", "embedded", "etcd"])
@@ -57,6 +59,12 @@ async def test_prefix_matches_literally(store):
     assert {key: entry.value for key, entry in entries.items()} == {key: key.encode() + b"\0\xff" for key in keys}
     assert set(keys) < set(await store.list_prefix(""))
     assert await store.list_prefix("absent/") == {}
+
+
+async def test_keys_that_are_read_in_order_get_their_own_entries(store):
+    revision = await store.compare_and_swap("ordered", 0, b"a")
+    entries = await retry_while_unavailable(read_in_order, store.store, ["ordered", "ordered/absent", "ordered"])
+    assert entries == [(b"a", revision), None, (b"a", revision)]
 
 
 async def test_size_limits(store):

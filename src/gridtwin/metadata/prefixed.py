@@ -1,7 +1,9 @@
 """A store's keys below one prefix."""
 
+from collections.abc import Sequence
+
 from gridtwin.metadata.limits import validate_entry
-from gridtwin.runtime.metadata_store import MetadataStore, Versioned
+from gridtwin.runtime.metadata_store import MetadataStore, Versioned, read_in_order
 
 
 class PrefixedStore:
@@ -15,6 +17,9 @@ class PrefixedStore:
 
     async def get(self, key: str) -> Versioned | None:
         return await self._store.get(self._add_prefix(key))
+
+    async def get_many(self, keys: Sequence[str]) -> list[Versioned | None]:
+        return await read_in_order(self._store, [self._add_prefix(key) for key in keys])
 
     async def list_prefix(self, prefix: str) -> dict[str, Versioned]:
         entries = await self._store.list_prefix(self._prefix + prefix)

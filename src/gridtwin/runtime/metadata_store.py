@@ -1,5 +1,6 @@
 """The interface of the metadata store. Every operation is linearizable."""
 
+from collections.abc import Sequence
 from typing import NamedTuple, Protocol
 
 
@@ -24,3 +25,11 @@ class MetadataStore(Protocol):
         ...
 
     async def close(self) -> None: ...
+
+
+async def read_in_order(store: MetadataStore, keys: Sequence[str]) -> list[Versioned | None]:
+    """Read each key no earlier than the one before it. A store's `get_many` does that with fewer requests."""
+    if hasattr(type(store), "get_many"):
+        entries: list[Versioned | None] = await store.get_many(keys)  # type: ignore[attr-defined]
+        return entries
+    return [await store.get(key) for key in keys]

@@ -5,7 +5,7 @@ gone back in time, even if no version was published meanwhile.
 """
 
 from gridtwin.errors import UnavailableError
-from gridtwin.runtime.metadata_store import MetadataStore
+from gridtwin.runtime.metadata_store import MetadataStore, Versioned
 
 WRITE_COUNT_KEY = "writes/count"
 RESTORE_MARGIN = 2**20
@@ -14,7 +14,10 @@ RESTORE_MARGIN = 2**20
 
 async def fetch_write_count(metadata: MetadataStore) -> tuple[int, int]:
     """Also return the revision of its key."""
-    stored = await metadata.get(WRITE_COUNT_KEY)
+    return decode_write_count(await metadata.get(WRITE_COUNT_KEY))
+
+
+def decode_write_count(stored: Versioned | None) -> tuple[int, int]:
     return (0, 0) if stored is None else (int(stored.value), stored.revision)
 
 
