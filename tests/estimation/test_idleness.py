@@ -10,9 +10,11 @@ from gridtwin.estimation.area import Area
 from gridtwin.estimation.boundary.exchange import create_memory_exchanges
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.idleness import IdleStates
+from gridtwin.estimation.network.layout import BOTH_CLOSED, TIE_END_DTYPE
+from gridtwin.estimation.publication.labels import label_breakers
 from gridtwin.model.frame import Evidence
 from gridtwin.model.sensors import Position
-from gridtwin.model.state import Label, State, concatenate_states
+from gridtwin.model.state import Label, Reason, State, concatenate_states
 from tests.estimation.timeline import AS_OF_US, Timeline, create_ring_system
 
 AREA_COUNT = 3
@@ -80,3 +82,16 @@ async def test_a_crew_report_or_a_replayed_status_is_published_without_any_readi
     last = replace(last, frames=[replace(last.frames[0], breakers=breakers), *last.frames[1:]])
     breaker = (await run_attempts(system, [*samples, last]))[-1].breakers[0]
     assert {name: breaker[name] for name in changes} == changes
+
+
+def test_a_conclusion_shows_no_breaker_as_closed_in_an_island_without_readings():
+    timeline = Timeline(create_ring_system(1))
+    timeline.silent_gateways = set(timeline.system.sensors.gateway_id.astype(str))
+    timeline.advance(0.2)
+    tables = timeline.estimator.get_area(0).tables
+    # A search can conclude this from zero injections and line charging alone.
+    tables.branches["plausible"] = tables.branches["accepted"] = BOTH_CLOSED
+    breakers = np.zeros_like(timeline.samples[-1].state.breakers)
+    label_breakers(tables, np.zeros(0, TIE_END_DTYPE), timeline.samples[-1].frames[0].breakers, breakers)
+    assert (breakers["label"] == Label.UNKNOWN).all()
+    assert (breakers["reason"] == Reason.NO_EVIDENCE).all()

@@ -59,6 +59,14 @@ class SettingChanges:
         ]
         return np.array(positions, np.float64)
 
+    @cached_property
+    def _capacities_mw(self) -> FloatArray:
+        """The regulating capacity of each setting that is a generator's status."""
+        rows, capacities_mw = self._settings.rows, np.zeros(len(self._settings.rows))
+        is_status = rows["kind"] == SettingKind.GENERATOR_STATUS
+        capacities_mw[is_status] = compute_regulating_capacities(self._grid.generators)[rows["element_index"][is_status]]
+        return capacities_mw
+
     def remove_invalid_positions(self) -> None:
         """Call this after loading the history of another model, whose settings may have other positions."""
         valid = self._settings.positions
@@ -108,10 +116,12 @@ class SettingChanges:
     def sum_capacity_changes(self) -> FloatArray:
         """Return the regulating capacity, in MW, that the latest usable statuses add to the model's at each bus."""
         settings, generators = self._settings, self._grid.generators
+        if len(settings.rows) == 0:
+            return np.zeros(self._tables.own_count)
         is_reported = (settings.rows["kind"] == SettingKind.GENERATOR_STATUS) & ~np.isnan(self.positions)
         units = settings.rows["element_index"][is_reported]
         signs = self.positions[is_reported] - generators.is_in_service[units]
-        changes_mw = signs * compute_regulating_capacities(generators)[units]
+        changes_mw = signs * self._capacities_mw[is_reported]
         buses = settings.bus_index[is_reported] - self._first_bus
         return np.bincount(buses, changes_mw, self._tables.own_count).astype(np.float64)
 

@@ -427,6 +427,7 @@ def label_breakers(tables: Tables, tie_table: RecordArray, evidence: RecordArray
                 and not is_significant(tables.rows[2 * (tables.flow_start + index)])
             )
             or (is_inferred and tables.buses[end.bus].is_unsettled)
+            or (is_inferred and may_be_closed and not tables.buses[end.bus].is_solved)  # No flow can show that.
         ):
             is_refuted = published & select_hypotheses(ends, index // 2, ALL_HYPOTHESES) == 0
             is_suspected = end.may_be_cut or (end.is_doubted and far_end.report != OPEN)
