@@ -240,6 +240,8 @@ class Area:
             self._checkpoints.continue_facts(*self._adopted, frame.quantities, as_of_us)
             self._adopted = None
         self.loader.load_frame(frame, as_of_us, tie_table, has_new_setting)
+        if is_live:  # No search changes the tables before `describe_topology`, and they are in the processor's cache.
+            self.component_count = topology.find_components(self.context)
 
     def _record_generator_starts(self) -> None:
         self.context.operations.record_generator_starts(self._setting_changes.list_generator_changes(is_start=True))
@@ -307,7 +309,9 @@ class Area:
 
     def describe_topology(self, tie_table: RecordArray) -> bytes:
         """Describe the area's ties to the other areas, and return its components (COMPONENT_DTYPE)."""
-        self.component_count = topology.describe_topology(self.context, self.loader.is_estimated, tie_table)
+        if not self.inputs.is_live:
+            self.component_count = topology.find_components(self.context)
+        ties.describe_tie_ends(self.tables, self.loader.is_estimated, False, tie_table)
         components = self.context.components[: self.component_count]
         if self._has_settings and (stops := self._setting_changes.list_generator_changes(is_start=False)):
             islands.exclude_stopped_sources(self.tables, components, np.array(stops), self.inputs.as_of_us)

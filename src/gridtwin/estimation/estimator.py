@@ -110,6 +110,8 @@ class Estimator:
         self._solver = create_solver(boundary)
         self._areas: dict[int, Area] = {}
         self._preloaded: dict[int, Frame] = {}
+        self._checkpoints: dict[int, bytes] = {}
+        """A live attempt encodes each while the area's tables are in the processor's cache."""
         self._idle = IdleStates(self._builder.max_reading_age_us)
         self._searches: SearchScheduler | None = None
         """Of the latest attempt, if that is live."""
@@ -139,19 +141,16 @@ class Estimator:
     def adopt(self, area: int, state: State | None, checkpoint: bytes = b"") -> None:
         """Continue `area` from its last published state and checkpoint, instead of this estimator's own past."""
         self._idle.clear()
+        self._checkpoints.pop(area, None)
         self.get_area(area).adopt_state(state, checkpoint)
 
     def create_checkpoints(self, areas: Iterable[int]) -> dict[int, bytes]:
         """Return the checkpoints that belong to the latest attempt's states."""
-        cached = self._idle.checkpoints
-        checkpoints = {area: cached.get(area) or self.get_area(area).create_checkpoint() for area in areas}
-        if self._idle.is_repeating:
-            cached |= checkpoints
-        return checkpoints
+        return {area: self._checkpoints.get(area) or self.get_area(area).create_checkpoint() for area in areas}
 
     def reset(self) -> None:
         """Forget every estimate and verdict, so that the next result equals that of a new estimator."""
-        self._searches, self.model_sigma = None, 0.0
+        self._searches, self.model_sigma, self._checkpoints = None, 0.0, {}
         self._idle.clear()
         self._tie_table["supply_time_ms"] = 0
         for area in self._areas.values():
@@ -284,7 +283,7 @@ class Estimator:
         return states
 
     def _create_states(self, areas: list[Area]) -> dict[int, State]:
-        is_grid_silent, states = bool(self._summaries["is_silent"].all()), {}
+        is_grid_silent, states, self._checkpoints = bool(self._summaries["is_silent"].all()), {}, {}
         bus_count, branch_count, breaker_count = map(sum, zip(*(area.row_counts for area in areas), strict=True))
         self.joined_tables = buses, energized, branches, breakers = (
             np.zeros((bus_count, len(BUS_COLUMNS)), ANALOG_DTYPE),
@@ -302,6 +301,8 @@ class Estimator:
             )
             tables = buses[own_buses], energized[own_buses], own_branches, own_breakers
             states[area.index] = area.create_state(self._tie_table, is_grid_silent, tables)
+            if area.inputs.is_live:
+                self._checkpoints[area.index] = area.create_checkpoint()
             bus, branch, breaker = bus + bus_count, branch + branch_count, breaker + breaker_count
         return states
 

@@ -43,13 +43,11 @@ class IdleStates:
         """By then, nothing that the estimator remembers of the last reading affects a state."""
         self.states: dict[int, State] = {}
         """Of the latest complete attempt, if its frames were empty."""
-        self.checkpoints: dict[int, bytes] = {}
-        """Of `states`, once they are being repeated."""
         self._empty_since_us = self.as_of_us = 0
         self.is_repeating = False
 
     def clear(self) -> None:
-        self.states, self.checkpoints, self.is_repeating = {}, {}, False
+        self.states, self.is_repeating = {}, False
 
     @property
     def is_idle(self) -> bool:

@@ -64,7 +64,9 @@ class SettingChanges:
         """The regulating capacity of each setting that is a generator's status."""
         rows, capacities_mw = self._settings.rows, np.zeros(len(self._settings.rows))
         is_status = rows["kind"] == SettingKind.GENERATOR_STATUS
-        capacities_mw[is_status] = compute_regulating_capacities(self._grid.generators)[rows["element_index"][is_status]]
+        capacities_mw[is_status] = compute_regulating_capacities(self._grid.generators)[
+            rows["element_index"][is_status]
+        ]
         return capacities_mw
 
     def remove_invalid_positions(self) -> None:

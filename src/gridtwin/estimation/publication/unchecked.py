@@ -5,9 +5,11 @@ A fault of their one source leaves readings that a correct grid could have produ
 
 import math
 
+import numpy as np
+
 from gridtwin.arrays import IndexArray, RecordArray
-from gridtwin.estimation.compilation import compile_entry, compile_inline, widen_integer
-from gridtwin.estimation.measurements.readings import DEAD_VOLTAGE_PU, is_rejected, is_significant
+from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline, widen_integer
+from gridtwin.estimation.measurements.readings import DEAD_VOLTAGE_PU, is_rejected, is_significant, is_usable
 from gridtwin.estimation.network.breakers import Flow, check_flows, get_measured_flow, is_refuted
 from gridtwin.estimation.network.layout import (
     BOTH_CLOSED,
@@ -20,6 +22,7 @@ from gridtwin.estimation.network.layout import (
     TO_CLOSED,
     Tables,
 )
+from gridtwin.estimation.parameters import REFUTATION_SIGMAS
 from gridtwin.model.state import Label, Reason, ValueFlag
 
 _UNKNOWN, _FROM_FLOWS, _CRITICAL = int(Label.UNKNOWN), int(Reason.INFERRED_FROM_FLOWS), int(ValueFlag.CRITICAL)
@@ -38,12 +41,20 @@ def _get_flow(tables: Tables, tie_table: RecordArray, index: int) -> Flow:
 
 
 @compile_inline
+def _carries_power(tables: Tables, index: int) -> bool:
+    """Return whether the from end's P refutes every opening of branch `index`. It saves the general test's time."""
+    row, loss = tables.rows[np.uint64(2 * tables.flow_start + 4 * index)], abs(tables.branches[index].total_shunt.real)
+    margin = max(abs(row.measured) - loss - 1e-12, 0.0)
+    return is_usable(row) and bool(margin**2 * row.reading_weight > REFUTATION_SIGMAS**2)
+
+
+@compile_helper
 def _is_position_checked(tables: Tables, tie_table: RecordArray, index: int, position: int) -> bool:
     """Return whether the readings of its branch would differ if only the breaker at end `index` had operated."""
     branch = tables.branches[index // 2]
     sent, received = _get_flow(tables, tie_table, index & ~1), _get_flow(tables, tie_table, index | 1)
     if position != OPEN and is_refuted(sent[0], sent[2], abs(branch.total_shunt.real)):
-        return True  # This test only saves the time of the general one.
+        return True
     closed_here, closed_there = (TO_CLOSED, FROM_CLOSED) if index % 2 else (FROM_CLOSED, TO_CLOSED)
     rivals = check_flows(tables.ends, branch, index // 2, sent, received)
     rivals &= closed_here if position == OPEN else ~closed_here
@@ -63,8 +74,16 @@ def _reads_energization(tables: Tables, bus: int, energization: int) -> bool:
 
 
 @compile_inline
+def _has_significant_flow(tables: Tables, index: int) -> bool:
+    for position in range(tables.buses[index].incident_start, tables.buses[index].incident_stop):
+        if is_significant(tables.rows[np.uint64(2 * (tables.flow_start + tables.incident_ends[np.uint32(position)]))]):
+            return True
+    return False
+
+
+@compile_helper
 def _is_energization_checked(tables: Tables, tie_table: RecordArray, index: int, energization: int) -> bool:
-    """Return whether power flows at bus `index`, or a voltage reading at or next to it agrees with a second gateway."""
+    """Return whether a far end measures power to bus `index`, or a voltage near it agrees with a second gateway."""
     bus, gateway, has_two_gateways = tables.buses[index], _NO_GATEWAY, False
     has_voltage = _reads_energization(tables, index, energization)
     if has_voltage:
@@ -75,8 +94,6 @@ def _is_energization_checked(tables: Tables, tie_table: RecordArray, index: int,
         is_closed, other = tables.branches[end_index // 2].accepted == BOTH_CLOSED, _NO_GATEWAY
         if energization == LIVE:
             far_flow = _get_flow(tables, tie_table, end_index ^ 1)
-            if is_significant(tables.rows[2 * (tables.flow_start + end_index)]):
-                return True
             if is_closed and is_refuted(far_flow[0], far_flow[2], 0.0):
                 return True
         if is_closed and not far_end.is_own and tie_table[far_end.tie_slot].reading == energization:
@@ -100,10 +117,14 @@ def flag_unchecked_values(
             continue
         breaker = breakers[tables.ends[index].breaker]
         is_reported = breaker.label != _UNKNOWN and breaker.reason != _FROM_FLOWS
-        if is_reported and not _is_position_checked(tables, tie_table, index, widen_integer(breaker.position)):
+        if not is_reported or (breaker.position != OPEN and _carries_power(tables, index >> 1)):
+            continue
+        if not _is_position_checked(tables, tie_table, index, widen_integer(breaker.position)):
             breaker.flags |= _CRITICAL
     for index in range(len(energized)):
         target, energization = energized[index], LIVE if energized[index].value else DEAD
+        if energization == LIVE and _has_significant_flow(tables, index):
+            continue
         if target.label != _UNKNOWN and not _is_energization_checked(tables, tie_table, index, energization):
             has_voltage = _reads_energization(tables, index, energization)
             target.flags = _CRITICAL

@@ -9,12 +9,10 @@ from gridtwin.estimation.stages.context import AreaContext
 
 
 @compile_stage
-def describe_topology(area: AreaContext, is_estimated: bool, tie_table: RecordArray) -> int:
-    """Write the area's `components` and its rows of `tie_table`. Return the number of components."""
+def find_components(area: AreaContext) -> int:
+    """Write the area's `components`, and return their number."""
     breakers.assign_modes(area.tables, True)
-    count = islands.summarize_components(area.tables, area.components)
-    ties.describe_tie_ends(area.tables, is_estimated, False, tie_table)
-    return count
+    return islands.summarize_components(area.tables, area.components)
 
 
 @compile_stage
