@@ -9,10 +9,16 @@ import argparse
 import asyncio
 import contextlib
 import itertools
+import os
+import subprocess
 import sys
 import time
+from collections import defaultdict
 from pathlib import Path
 from types import SimpleNamespace
+
+import numpy as np
+import psutil
 
 from experiments.host_loss.machines import ISOLATED_BRIDGE, Machines, get_host
 from experiments.overlapping_faults.trial import Trial
@@ -45,7 +51,7 @@ class HostTrial(Trial):
         self.machines, self.complete_times_s = machines, []
 
     def get_loops(self):
-        return *super().get_loops(), self._time_versions
+        return *super().get_loops(), self._time_versions, self._time_syncs
 
     async def _time_versions(self):
         while True:
@@ -55,6 +61,36 @@ class HostTrial(Trial):
                         states = (update.get_state(area) for area in update.areas)
                         if not any((state.buses["reason"] == Reason.NO_FRAME).any() for state in states):
                             self.complete_times_s.append(time.monotonic())
+
+    async def _time_syncs(self):
+        """All hosts share one disk with other work, and etcd answers nobody while it waits for that."""
+        with (self.directory / "probe").open("wb", buffering=0) as file:
+            while True:
+                file.write(b"x")
+                start_s = time.monotonic()
+                await asyncio.to_thread(os.fdatasync, file.fileno())
+                if (duration_s := time.monotonic() - start_s) > 0.5:
+                    self.log(f"a sync took {duration_s:.1f} s")
+                await asyncio.sleep(0.2)
+
+    def log_cpu(self, duration_s=20):
+        """Of each kind of node, with its children."""
+        processes = [
+            child for item in self.machines.processes.values() for child in psutil.Process(item.pid).children()
+        ]
+
+        def read_cpu_s():
+            return [sum(sum(item.cpu_times()[:2]) for item in (node, *node.children())) for node in processes]
+
+        before_s, _, after_s = read_cpu_s(), time.sleep(duration_s), read_cpu_s()
+        kinds = defaultdict(list)
+        for node, start_s, end_s in zip(processes, before_s, after_s, strict=True):
+            kinds[node.cmdline()[-1].rstrip("0123456789-")].append(
+                ((end_s - start_s) / duration_s, node.memory_info().rss)
+            )
+        self.log(
+            {kind: "{:.3f} cores, {:.0f} MiB".format(*np.mean(rows, 0) / (1, 2**20)) for kind, rows in kinds.items()}
+        )
 
     def log_gaps(self):
         times_s, self.complete_times_s = [*self.complete_times_s, time.monotonic()], self.complete_times_s[-1:]
@@ -167,7 +203,19 @@ async def exchange_hosts(trial):
     trial.log((await run_command("cluster", "status", trial.config_path))[1])
 
 
-SCHEDULES = {function.__name__: function for function in (lose_host, lose_site, partition_site, exchange_hosts)}
+async def starve_cores(trial):
+    """Busy processes compete for the cores for 15 s."""
+    await asyncio.to_thread(trial.log_cpu)
+    for count in (4, 8, 16):
+        hogs = [subprocess.Popen(["timeout", "15", "sh", "-c", "while :; do :; done"]) for _ in range(count)]
+        await asyncio.to_thread(trial.log_cpu, 14)
+        await asyncio.to_thread(lambda hogs=hogs: [hog.wait() for hog in hogs])
+        await trial.wait_for_versions()
+        await asyncio.sleep(5)
+        trial.log_gaps()
+
+
+SCHEDULES = {item.__name__: item for item in (lose_host, lose_site, partition_site, exchange_hosts, starve_cores)}
 
 
 async def run_schedule(machines, system, directory, schedule):
