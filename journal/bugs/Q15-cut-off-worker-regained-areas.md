@@ -20,3 +20,5 @@ link check, or is quarantined if its results lack frames. A shard that nobody re
 1.1 and 1.3 s (`tests/known_bugs/test_shard_links.py`). A prototype probed at the first `FramesDelayed`, and failed the attempt of a worker that
 was cut off. It passed that test, whose gap is 1.8 s without it. It is not included: it could quarantine busy workers, and still needs a run on a loaded cluster.
 A failed link check excludes only a minority of the workers, so one of two is still tried after each quarantine.
+
+A design without a verdict, not yet built: a worker hedges its frame request through a neighbouring worker. Only the cut-off link is then avoided, and no busy worker can be blamed.
