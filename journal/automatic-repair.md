@@ -69,7 +69,7 @@ In the gap of 21 s, etcd answered nobody, and the gateways' own process noticed 
 
 - **Nothing was run at full size.** A spare is a member within seconds, but copies its shard's history at the pace of the disk budget. An added worker's first attempt builds the structures of areas that moved, unless idle time has sufficed.
 - A survivor that restarts in the 60 s before the repair stops its shard's reads until the lost member returns or a person gives it up ([Q4](bugs/Q4-absent-replica-stopped-everything.md)).
-- Workers, sequencers and API nodes have standbys, but no spares: after a loss, a role can be left with one node.
+- The other roles have standbys, but no spares. After a loss, the history or what-if role can be left with one node.
 - A repair uses up its spare. Only a returning or an added host supplies another.
 - `cluster status` and `cluster targets` read the directory's file, so in a host's old export they lack added nodes.
 - Shards cannot be added, and two sites are still refused.

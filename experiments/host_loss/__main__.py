@@ -19,11 +19,12 @@ from types import SimpleNamespace
 
 import numpy as np
 import psutil
+from msgspec.structs import replace
 
 from experiments.host_loss.machines import ISOLATED_BRIDGE, Machines, get_host
 from experiments.overlapping_faults.trial import Trial
 from gridtwin.cluster.initialization import initialize_cluster
-from gridtwin.cluster.layout import Layout
+from gridtwin.cluster.layout import choose_multi_host_layout
 from gridtwin.errors import GridtwinError
 from gridtwin.log.administration import fetch_memberships
 from gridtwin.log.formatting import fetch_log_statuses
@@ -38,7 +39,7 @@ from gridtwin.runtime.security import Security
 from tests.estimation.support import create_system
 from tests.rollout.support import run_command
 
-LAYOUT = Layout(2, 0, worker_count=3, history_count=2, whatif_count=2, metadata="etcd")
+LAYOUT = replace(choose_multi_host_layout(120, 9), shard_count=2)
 REPAIR_TIMEOUT_S = 180
 
 
@@ -150,9 +151,10 @@ async def lose_hosts(trial, numbers):
 
 
 async def lose_host(trial):
-    groups = await trial.list_groups()
-    hosts = [node.host for group in groups for node in group]
-    await lose_hosts(trial, [int(max((node.host for node in groups[0]), key=hosts.count).split(".")[-1])])
+    """First the host of a replica, and then that of an etcd member."""
+    for index in (1, 0):
+        await trial.wait_for_health()
+        await lose_hosts(trial, [int((await trial.wait_for_members())[index][0].host.split(".")[-1])])
 
 
 async def lose_site(trial):

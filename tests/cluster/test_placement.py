@@ -33,6 +33,9 @@ def test_each_group_has_a_spare_of_its_own_for_any_lost_host_or_domain(host_coun
     for node in (node for node in nodes if node.role in ("log", "etcd")):
         is_spare = node.is_spare or node.spare_for is not None
         groups[node.spare_for if is_spare else node.shard][is_spare].append(node)
+    for role in ("api", "sequencer", "worker"):
+        for lost in nodes:  # One may restart afterwards.
+            assert len({node.host for node in nodes if node.role == role and node.domain != lost.domain}) >= 2
     for members, spares in groups.values():
         for lost in members:
             after_host = rank_replacements([node for node in spares if node.host != lost.host], members, lost.name)

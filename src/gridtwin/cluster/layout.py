@@ -67,6 +67,10 @@ def choose_multi_host_layout(bus_count: int, host_count: int) -> Layout:
     """Give every role a standby, and turn the hosts that the other roles leave over into shards."""
     scaled = choose_layout(bus_count, FULL_SIZE_CORE_COUNT)
     layout = Layout(result_shard_count=scaled.result_shard_count, worker_count=scaled.worker_count, metadata="etcd")
+    if host_count > REPLICA_COUNT:  # Like a repaired shard, each then outlasts a restart after the loss of a host.
+        layout = msgspec.structs.replace(
+            layout, sequencer_count=3, api_count=3, worker_count=max(3, layout.worker_count)
+        )
     other_count = layout.sequencer_count + layout.api_count + layout.history_count + layout.whatif_count
     free_host_count = max(0, host_count - layout.worker_count - other_count - ETCD_MEMBER_COUNT)
     min_shard_count = max(

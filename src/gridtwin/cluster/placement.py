@@ -134,6 +134,7 @@ class _Placement:
                     group_counts[host],
                     self._get_load(host, role),
                     sum(self._pair_counts[host, other] for other in group_counts if shard is not None),
+                    domain_counts[host.domain],
                 ),
             )
             nodes.append(self._add_node(name, role, host, shard=shard))
