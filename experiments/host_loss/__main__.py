@@ -151,10 +151,15 @@ async def lose_hosts(trial, numbers):
 
 
 async def lose_host(trial):
-    """First the host of a replica, and then that of an etcd member."""
-    for index in (1, 0):
-        await trial.wait_for_health()
-        await lose_hosts(trial, [int((await trial.wait_for_members())[index][0].host.split(".")[-1])])
+    """The host of a replica, while backups are scheduled."""
+    arguments = "backup", trial.config_path, trial.directory / "backup", "--interval-s", "40"
+    environment = os.environ | {"GRIDTWIN_KEY_DIRECTORY": str(trial.directory / "keys")}
+    backups = subprocess.Popen([sys.executable, "-m", "gridtwin", *arguments], env=environment)
+    try:
+        await lose_hosts(trial, [int((await trial.wait_for_members())[1][0].host.split(".")[-1])])
+    finally:
+        backups.terminate()
+        trial.log("the backups ended with status", backups.wait())
 
 
 async def lose_site(trial):
