@@ -10,7 +10,6 @@ import asyncio
 import contextlib
 import itertools
 import os
-import subprocess
 import sys
 import time
 from collections import defaultdict
@@ -154,12 +153,12 @@ async def lose_host(trial):
     """The host of a replica, while backups are scheduled."""
     arguments = "backup", trial.config_path, trial.directory / "backup", "--interval-s", "40"
     environment = os.environ | {"GRIDTWIN_KEY_DIRECTORY": str(trial.directory / "keys")}
-    backups = subprocess.Popen([sys.executable, "-m", "gridtwin", *arguments], env=environment)
+    backups = await asyncio.create_subprocess_exec(sys.executable, "-m", "gridtwin", *arguments, env=environment)
     try:
         await lose_hosts(trial, [int((await trial.wait_for_members())[1][0].host.split(".")[-1])])
     finally:
         backups.terminate()
-        trial.log("the backups ended with status", backups.wait())
+        trial.log("the backups ended with status", await backups.wait())
 
 
 async def lose_site(trial):
@@ -214,9 +213,10 @@ async def starve_cores(trial):
     """Busy processes compete for the cores for 15 s."""
     await asyncio.to_thread(trial.log_cpu)
     for count in (4, 8, 16):
-        hogs = [subprocess.Popen(["timeout", "15", "sh", "-c", "while :; do :; done"]) for _ in range(count)]
+        command = "timeout", "15", "sh", "-c", "while :; do :; done"
+        hogs = [await asyncio.create_subprocess_exec(*command) for _ in range(count)]
         await asyncio.to_thread(trial.log_cpu, 14)
-        await asyncio.to_thread(lambda hogs=hogs: [hog.wait() for hog in hogs])
+        await asyncio.gather(*(hog.wait() for hog in hogs))
         await trial.wait_for_versions()
         await asyncio.sleep(5)
         trial.log_gaps()
