@@ -7,16 +7,15 @@ from dataclasses import replace
 
 from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.sensors import MAX_READING_AGE_US
-from gridtwin.model.state import Label, Reason, State
-
-MIN_AGE_LIMIT_US = 2_500_000
-"""A status that is scanned every 2 s stays. A version that would need a lower limit is about to be shown as stale."""
+from gridtwin.model.state import Label, Reason, State, ValueFlag
 
 
 def withhold_old_positions(state: State, display_age_us: int) -> State:
     """`display_age_us` is the expected time from the as-of time of `state` until the next version replaces it."""
-    is_old = state.breakers["evidence_age_us"] > max(MAX_READING_AGE_US - display_age_us, MIN_AGE_LIMIT_US)
-    is_old &= state.breakers["label"] == Label.OBSERVED.value
+    age_us = state.breakers["evidence_age_us"]
+    is_old = (age_us > MAX_READING_AGE_US - display_age_us) & (age_us <= MAX_READING_AGE_US)  # Clients hide older ones.
+    if is_old.any():
+        is_old &= (state.breakers["label"] != Label.UNKNOWN) & (state.breakers["flags"] & ValueFlag.OVERRIDE.value == 0)
     if not is_old.any():
         return state
     breakers = state.breakers.copy()
