@@ -1,4 +1,4 @@
-"""Moves the as-of time back while many gateways report late, so that frames stay snapshots of one moment.
+"""The replay's as-of lag: that of release 0.4.0, which needs only frames. The cluster follows watermarks instead.
 
 A frame that mixes late and punctual gateways describes no grid that ever existed. A gateway's *lateness* is the
 age of a flush that has just arrived, so neither an outage nor the wait for a slow gateway's next flush delays anything.
@@ -13,7 +13,8 @@ import numpy as np
 
 from gridtwin.model.frame import Frame
 from gridtwin.model.sensors import MAX_READING_AGE_US
-from gridtwin.telemetry.arrivals import TOLERATED_LATE_COUNT
+from gridtwin.pipeline.schedule import MAX_EXTRA_LAG_US
+from gridtwin.telemetry.watermark import TOLERATED_LATE_COUNT, TOLERATED_LATE_SHARE
 
 LATENESS_BOUNDS_US = (*(round(20_000 * 1.5**index) for index in range(11)), MAX_READING_AGE_US)
 """The upper bounds of a histogram's bins. The first bin counts as punctual."""
@@ -21,16 +22,9 @@ MAX_AWAITED_AGE_US = 150_000
 """The as-of time waits for a gateway's next flush only if it has never been further behind for SLOW_MEMORY_US."""
 SLOW_MEMORY_US = 60_000_000
 """Longer than MAX_HOLD_S: an extra lag makes slow gateways look faster, and waiting for those would add more."""
-TOLERATED_LATE_SHARE = 0.03
-MAX_EXTRA_LAG_US = 1_500_000
-"""The lag adds to the time for which a silent gateway's breaker can be shown wrong, which must stay below 5 s."""
-MAX_LAG_STEP_US = 350_000
-"""From one attempt to the next. A replica declines an as-of time that is LAG_MARGIN_US older than the last one was."""
 WINDOW_S = 2.0
 """Lateness is ignored unless it affects half of the attempts of this period, or has just been found to persist."""
 MIN_WINDOW_ATTEMPT_COUNT = 4
-ARRIVAL_ALLOWANCE_US = 40_000
-"""The delay of a flush that needs no extra lag: what `as_of_lag_ms` leaves for it, and the first bin."""
 MIN_HOLD_S = 3.0
 MAX_HOLD_S = 24.0
 MAX_PUBLISHED_LATE_SHARE = 0.2
@@ -68,8 +62,7 @@ class LagController:
     """Chooses the time by which the as-of time trails the clock beyond `as_of_lag_ms`.
 
     Frames do not show how early punctual gateways are. So a raised lag ends after a hold time without lateness, and the
-    hold time doubles if lateness then returns. It falls only to what the arrival delay of most gateways requires,
-    because the attempts that tried less would be discarded.
+    hold time doubles if lateness then returns.
     """
 
     def __init__(self) -> None:
@@ -78,23 +71,15 @@ class LagController:
         self._is_raised = False
         self._discard_count = 0
 
-    def adopt_lag(self, now_s: float, extra_lag_us: int) -> None:
-        """Hold `extra_lag_us` without any sign of lateness: the leader's, or one that a failure will need."""
-        self._attempts.clear()
-        self.extra_lag_us, self._held_until_s = extra_lag_us, now_s + MIN_HOLD_S if extra_lag_us else -math.inf
-        self._is_raised = extra_lag_us > 0
-
-    def record_attempt(
-        self, now_s: float, extra_lag_us: int, histograms: Iterable[list[int]], arrival_delay_us: int = 0
-    ) -> bool:
+    def record_attempt(self, now_s: float, extra_lag_us: int, histograms: Iterable[list[int]]) -> bool:
         """Update `extra_lag_us`, and return whether the attempt's frames were complete enough to be published.
 
         `extra_lag_us` is what the attempt used, and `histograms` are its workers' from `count_gateways`.
         """
         counts = [sum(column) for column in zip(*filter(None, histograms), strict=True)]
         self._update_lag(now_s, extra_lag_us, counts)
-        if self.extra_lag_us and not self._is_raised:
-            self.extra_lag_us = min(max(arrival_delay_us - ARRIVAL_ALLOWANCE_US, 0), MAX_EXTRA_LAG_US)
+        if not self._is_raised:
+            self.extra_lag_us = 0
         is_mixed = sum(counts[1:]) > max(MAX_PUBLISHED_LATE_SHARE * sum(counts), TOLERATED_LATE_COUNT)
         is_discarded = is_mixed and extra_lag_us < MAX_EXTRA_LAG_US and self._discard_count < MAX_DISCARD_COUNT
         self._discard_count = self._discard_count + 1 if is_mixed else 0
