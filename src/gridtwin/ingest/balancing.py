@@ -14,6 +14,8 @@ BALANCING_INTERVAL_S = 0.25
 LOAD_DECAY_S = 1.0
 MAX_ACCEPTING_LOAD = 0.78
 MAX_LOAD = 0.9
+STREAM_LOAD = 0.06
+"""About what the writer spends on storing another replica's entries, so it saves as much by taking a few gateways."""
 MIN_LOAD_DIFFERENCE = 0.2
 CORRECTION_FACTOR = 0.1
 """The fraction of a difference of loads that one interval moves. A move shows in the loads after about a second."""
@@ -68,7 +70,9 @@ class LoadBalancer:
             # Every replica computes the same division, so none sends gateways to one that is giving them up.
             gathered_load, candidates = writer.load, {writer.name}
             for follower in reversed([follower for follower in followers if follower.gateway_count]):
-                if gathered_load + follower.port_load < MAX_ACCEPTING_LOAD:
+                if gathered_load + follower.port_load < MAX_ACCEPTING_LOAD or (
+                    follower.port_load < STREAM_LOAD and gathered_load < MAX_ACCEPTING_LOAD + STREAM_LOAD
+                ):
                     gathered_load += follower.port_load
                     if follower is own:
                         return MovePlan(writer.name, MAX_MOVE_COUNT)

@@ -17,6 +17,7 @@ from gridtwin.protocol.ingest import PortLoad
 
 STALL_S = 0.2
 """A round of reading that is this late makes gateways leave."""
+MAX_MEAN_ROUND_S = 0.05
 MAX_INCOMPLETE_S = 1.0
 MAX_MOVE_INTERVAL_S = 8.0
 """The interval between two Move messages on one connection doubles up to this, for a gateway that does not follow."""
@@ -28,9 +29,11 @@ class GatewaySteering:
         self._replica = replica
         self._cpu_s, self._port_cpu_s = time.thread_time(), 0.0
         self._round_sum_s = self._max_round_s = 0.0
+        self._round_count = 0
 
     def record_round(self, duration_s: float) -> None:
         """`duration_s` runs from the scheduled time of a round of reading to the end of its group commit."""
+        self._round_count += 1
         self._round_sum_s += duration_s
         self._max_round_s = max(self._max_round_s, duration_s)
 
@@ -46,12 +49,14 @@ class GatewaySteering:
         """
         port_load, self._port_cpu_s = (port_cpu_s - self._port_cpu_s) / elapsed_s, port_cpu_s
         cpu_s, self._cpu_s = self._cpu_s, time.thread_time()
-        # The rounds' durations also show a wait for a core.
-        load = max(self._cpu_s - cpu_s, self._round_sum_s) / elapsed_s
+        # On a busy machine every node waits for a core, and more writers would only add to that. So the wait counts
+        # only once it delays the gateways.
+        is_starved = self._round_sum_s > MAX_MEAN_ROUND_S * self._round_count
+        load = max(self._cpu_s - cpu_s, self._round_sum_s * is_starved) / elapsed_s
         self.balancer.record_own_load(
             load, port_load if active else 0.0, len(active), self._is_healthy(elapsed_s), elapsed_s
         )
-        self._round_sum_s = self._max_round_s = 0.0
+        self._round_sum_s = self._max_round_s = self._round_count = 0
         for connection in active:
             connection.active_s = now_s
         members = {node.name: node for node in order_writer_first(self._replica.get_members(), self._replica.shard)}
