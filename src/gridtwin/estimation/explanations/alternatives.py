@@ -40,6 +40,8 @@ def score_alternatives(search: Search) -> Steps[None]:
         for measured in _generate_exchanges(search, analysis):
             yield from _score_correction(search, others, measured, parameters.SWAP_COST)
         yield from _score_impedances(search, others, analysis)
+    for shunt in sorted(item for item in best if item.kind == Kind.SHUNT):
+        yield from _score_shunt_sensor(search, shunt)
     voltage_faults = {
         item: explanation
         for explanation in reversed(plausible)
@@ -57,6 +59,23 @@ def _lacks_signature(search: Search, hypothesis: Hypothesis) -> bool:
     return hypothesis.kind < Kind.CHANGE and hypothesis not in search.hypotheses.evident_failures
 
 
+def _score_shunt_sensor(search: Search, shunt: Hypothesis) -> Steps[None]:
+    """No snapshot tells a shunt from its bus's Q sensor, so that rival must not depend on a challenge being due."""
+    row, *constraint_rows = search.hypotheses.get_effect(shunt)[0].tolist()
+    if shunt in search.best and search.hypotheses.has_reading.flat[row] and not constraint_rows:
+        yield from _score_explanation(search, search.best - {shunt} | {Hypothesis(Kind.SENSOR, row)})
+
+
+def _score_explanation(search: Search, explanation: Explanation) -> Steps[bool]:
+    """Add `explanation` to the search and return True, unless it is far outside the margin."""
+    fit = search.scorer.solve(search.hypotheses.create_assumptions(explanation), search.get_fit(search.best).point)
+    yield
+    cost = fit.squares + sum(search.get_cost(item, explanation) for item in explanation)
+    if is_near := fit.is_converged and cost <= search.costs[search.best] + parameters.MARGIN + parameters.CHANCE_GAIN:
+        search.add_explanation(explanation, cost, fit)
+    return is_near
+
+
 def _score_impedances(search: Search, others: Explanation, analysis: Analysis) -> Steps[None]:
     """A gross error changes its branch's flow, so the linear prediction of its gain is too low."""
     layout, best = search.scorer.region.layout, search.best
@@ -67,14 +86,8 @@ def _score_impedances(search: Search, others: Explanation, analysis: Analysis) -
             continue
         for level in (1, 0):
             explanation = others | {Hypothesis(Kind.IMPEDANCE, branch, level)}
-            if explanation == best:
-                continue
-            fit = search.scorer.solve(search.hypotheses.create_assumptions(explanation), search.get_fit(best).point)
-            yield
-            cost = fit.squares + sum(search.get_cost(item, explanation) for item in explanation)
-            if not fit.is_converged or cost > search.costs[search.best] + parameters.MARGIN + parameters.CHANCE_GAIN:
+            if explanation != best and not (yield from _score_explanation(search, explanation)):
                 break
-            search.add_explanation(explanation, cost, fit)
 
 
 def _generate_exchanges(search: Search, analysis: Analysis) -> Iterator[FloatArray]:

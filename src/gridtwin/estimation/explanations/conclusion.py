@@ -106,7 +106,7 @@ def conclude_search(
     find_openings: Callable[[BoolArray], Int64Array],
     was_rejected: BoolArray,
 ) -> Steps[Conclusion]:
-    """`frozen` is granted at any cost. `was_rejected` is the `is_rejected` of the area's previous conclusion."""
+    """`frozen` is granted at any cost. `was_rejected` marks the sensors that the previous conclusion has blamed."""
     yield from score_alternatives(search)
     hypotheses, region = search.hypotheses, search.scorer.region
     plausible, layout, source = search.list_plausible(), region.layout, region.own
@@ -121,9 +121,10 @@ def conclude_search(
     assumptions = hypotheses.create_assumptions(frozenset(h for h in shared if h.kind != Kind.REVERSED_GATEWAY))
     is_reversed = any(item.kind == Kind.REVERSED_GATEWAY for item in shared)
     lasting, obsolete, is_rejected = _divide_variances(search, plausible, shared)
-    is_newly_rejected = is_rejected.copy()
-    is_newly_rejected[source.elements] &= ~was_rejected[source.source_elements]
-    is_rejected &= ~(yield from find_unconfirmed_faults(search, is_newly_rejected))
+    was_trusted = np.zeros_like(is_rejected)
+    was_trusted[source.elements] = ~was_rejected[source.source_elements]
+    is_unconfirmed, change_variances = yield from find_unconfirmed_faults(search, was_trusted)
+    is_rejected &= ~is_unconfirmed
     assumptions.added_variances[: len(lasting)] = np.maximum(lasting, obsolete)
     # An injection reading excludes the shunt, so it constrains the flows only as far as the shunt is known.
     shunts = {
@@ -165,14 +166,16 @@ def conclude_search(
     estimated = shared | settings.hypotheses
     if hypotheses.model_sigma or any(item.kind in PARAMETER_KINDS for item in estimated):
         held = close_outer_loops(search.scorer, analysis) if hypotheses.model_sigma else analysis
-        is_out_of_range = _estimate_corrections(search, held, estimated, corrections, shunt_corrections)
-        is_unexplained[layout.end_bus[: 2 * region.branch_count][is_out_of_range.repeat(2)]] = True
+        is_invalid = _estimate_corrections(search, held, estimated, corrections, shunt_corrections)
+        is_invalid |= _find_floating_taps(search, analysis, corrections)
+        is_unexplained[layout.end_bus[: 2 * region.branch_count][is_invalid.repeat(2)]] = True
         variances, is_distorted = yield from _measure_parameter_variances(search, analysis, estimated)
         is_near |= region.hop_counts[is_distorted].min(axis=0, initial=99) <= parameters.HIDDEN_HOP_COUNT
         alternatives = [item | settings.hypotheses for item in [*plausible, *[hidden] * bool(hidden)]]
         findings = _list_findings(search, analysis, alternatives, corrections, shunt_corrections)
     protection_variances = yield from measure_protection_variances(search, analysis, is_near, connections.line_powers)
     protection_variances += connections.rival_variances + (yield from measure_rival_variances(search, rivals))
+    protection_variances += change_variances
     has_missing_load = np.zeros(region.bus_count, np.bool_)
     has_missing_load[layout.constrained_buses[[item.subject for item in shared if item.kind == Kind.LOAD]]] = True
     has_missing_load[layout.constrained_buses] |= connections.is_balance_free[layout.constrained_buses]
@@ -417,6 +420,16 @@ def _estimate_corrections(
                 voltage = max(point[hypothesis.subject, 1], 0.5)
                 shunt_corrections[hypothesis.subject] = 1j * analysis.residuals.flat[row] / voltage**2
     return np.asarray(is_soft & ~is_in_range & (assumptions.impedance_sigmas >= parameters.IMPEDANCE_SIGMA))
+
+
+def _find_floating_taps(search: Search, analysis: Analysis, corrections: RecordArray) -> BoolArray:
+    """Return the branches with a corrected tap, at neither end of which the readings determine the voltage.
+
+    Taken as exact, such a tap would determine that voltage, from the readings to which it has been fitted.
+    """
+    region = search.scorer.region
+    variances = analysis.variances[region.layout.end_bus[: 2 * region.branch_count], 1].reshape(-1, 2)
+    return np.asarray((corrections["tap"] != 0) & (reduce_min(variances) > parameters.MAX_DISCOUNTED_VOLTAGE_SIGMA**2))
 
 
 def _measure_parameter_variances(

@@ -23,6 +23,7 @@ from gridtwin.estimation.explanations.reductions import (
 )
 from gridtwin.estimation.explanations.score import Analysis, Assumptions
 from gridtwin.estimation.explanations.search import Search, Steps
+from gridtwin.estimation.network.layout import CLOSED
 
 MAX_TESTED_BUS_COUNT = 8
 """Bounds the solves of one conclusion. The buses nearest to the costliest hypotheses are tested."""
@@ -198,9 +199,21 @@ def _free_far_bus(search: Search, analysis: Analysis, bus: int) -> Steps[tuple[A
 
 
 def _get_symptom_cost(search: Search, fault: Hypothesis) -> float:
-    """A grossly wrong impedance is an error of the model that is no likelier than wrong connections."""
+    """A grossly wrong impedance, and an opening that nothing has shown, are no likelier than wrong connections."""
     is_gross = fault.kind == Kind.IMPEDANCE and fault.level > 0
+    is_gross |= fault.kind == Kind.POSITION and not _has_opening_evidence(search, fault)
     return parameters.CONNECTION_COST if is_gross else search.get_cost(fault, search.best)
+
+
+def _has_opening_evidence(search: Search, fault: Hypothesis) -> bool:
+    """Return whether a status, a meter, a step or an earlier estimate may have shown the branch of `fault` open."""
+    hypotheses, region, ends = search.hypotheses, search.scorer.region, search.hypotheses.branch_ends[fault.subject]
+    is_near = hypotheses.get_hop_counts(fault)[region.element_bus] <= parameters.HIDDEN_HOP_COUNT
+    return bool(
+        not (ends["is_presumed_closed"] & (ends["report"] == CLOSED)).all()
+        or hypotheses.has_reading[2 * (region.bus_count + fault.subject) :][:2].any()
+        or hypotheses.evidence.readings["step_size"][is_near].any()
+    )
 
 
 def _may_be_symptom(search: Search, hypothesis: Hypothesis) -> bool:

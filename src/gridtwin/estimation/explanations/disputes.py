@@ -58,7 +58,7 @@ class DisputeTracker:
         self._record_faults(hypotheses, [*rivals, *(doubt for doubt, _ in doubts)], as_of_us)
         for doubt, gateway in doubts:  # A freeze explains a stuck status too, and then its readings confirm nothing.
             if self._find_unresponsive_readings(hypotheses, gateway, [doubt], as_of_us, needs_step=True).any():
-                self._renew_dispute(hypotheses, gateway, as_of_us, is_significant=True)
+                self._renew_dispute(search, gateway, as_of_us, is_significant=True)
         for cluster in search.list_clusters(faults):
             records = (search.log.records[item] for item in cluster if item in search.log.records)
             is_significant = any(record.significance > parameters.DISPUTE_SIGMAS for record in records)
@@ -76,15 +76,16 @@ class DisputeTracker:
             for gateway in np.unique(hypotheses.gateways[is_near[:, None] & hypotheses.has_reading]).tolist():
                 is_later = self._find_unresponsive_readings(hypotheses, gateway, cluster, as_of_us, is_remote)
                 if is_later.any() and (yield from _is_only_witness(search, gateway, is_later, cluster)):
-                    self._renew_dispute(hypotheses, gateway, as_of_us, is_significant)
+                    self._renew_dispute(search, gateway, as_of_us, is_significant)
         self.disputes = {key: item for key, item in self.disputes.items() if as_of_us - item.last_us < item.timeout_us}
 
-    def _renew_dispute(self, hypotheses: Hypotheses, gateway: int, as_of_us: int, is_significant: bool) -> None:
-        """A significant and lasting dispute outlives its faults, because a later change of the grid may hide them."""
-        readings = hypotheses.evidence.readings[hypotheses.gateways == gateway]
+    def _renew_dispute(self, search: Search, gateway: int, as_of_us: int, is_significant: bool) -> None:
+        """A significant dispute that lasts, or that the gateway has lost, outlives its faults, which may hide."""
+        readings = search.scorer.evidence.readings[search.hypotheses.gateways == gateway]
         dispute = self.disputes.setdefault(gateway, _Dispute(readings, as_of_us, as_of_us))
         dispute.last_us = as_of_us
-        if is_significant and as_of_us - dispute.first_us >= MAX_CONFLICT_US:
+        is_blamed = Hypothesis(Kind.FAILED_GATEWAY, gateway) in search.best
+        if is_significant and (is_blamed or as_of_us - dispute.first_us >= MAX_CONFLICT_US):
             dispute.timeout_us = STEP_MEMORY_US
 
     def _find_unresponsive_readings(

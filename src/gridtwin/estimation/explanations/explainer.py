@@ -17,7 +17,7 @@ from gridtwin.estimation.explanations.conflicts import find_unsearched_rows, fin
 from gridtwin.estimation.explanations.disputes import DisputeTracker
 from gridtwin.estimation.explanations.evidence import Evidence, create_evidence
 from gridtwin.estimation.explanations.hidden_openings import HiddenOpeningDetector
-from gridtwin.estimation.explanations.hypotheses import STATUS_KINDS, Explanation, Hypothesis, Kind
+from gridtwin.estimation.explanations.hypotheses import KNOWN_CHANGE, STATUS_KINDS, Explanation, Hypothesis, Kind
 from gridtwin.estimation.explanations.model_errors import LEVEL_COUNT, merge_model_costs
 from gridtwin.estimation.explanations.reductions import (
     match_values,
@@ -147,6 +147,8 @@ class Explainer:
         """Whether readings are discounted for a known change, by a conclusion that is not scored again."""
         self._as_of_us = self._concluded_as_of_us = self._refresh_at_us = self.interval_us = 0
         self._attempts_since_conclusion = self._attempts_since_conflict = NO_AGE_US
+        self._pause_us = 0
+        """From the readings of the latest conclusion to those of the next search, unless a residual asks for it."""
         self._conflict_at_us = 0
         """Every attempt since this as-of time has had a large residual."""
 
@@ -158,7 +160,8 @@ class Explainer:
     def wants_evidence(self) -> bool:
         """Whether a search is due. A more urgent request restarts one, unless it can be deferred."""
         if self._running is None:
-            return self._request != Urgency.NONE
+            is_paused = 0 < self._as_of_us - self._concluded_as_of_us < self._pause_us
+            return self._request > (Urgency.PROMPT if is_paused else Urgency.NONE)
         return self._request > max(self._running.urgency, Urgency.DEFERRABLE)
 
     @property
@@ -265,6 +268,7 @@ class Explainer:
 
     def report_conflict(self, urgency: Urgency) -> None:
         """Like `request_search`, for a cause that is found again if a running search's conclusion leaves it."""
+        self._pause_us = 0
         if self._running is None or self._running.urgency < urgency:
             self.request_search(urgency)
 
@@ -328,7 +332,7 @@ class Explainer:
         """Respond to large residuals in the whole grid's solve. Return False if no search can explain them."""
         if self._attempts_since_conflict > 1:
             self._conflict_at_us = self._as_of_us
-        self._attempts_since_conflict = 0
+        self._attempts_since_conflict = self._pause_us = 0
         urgency = Urgency.TENTATIVE if score < parameters.URGENT_SIGMAS else Urgency.PROMPT
         if self._running is not None:
             self._running.urgency = max(self._running.urgency, urgency)
@@ -405,7 +409,9 @@ class Explainer:
         yield from self._disputes.update_disputes(search, as_of_us)
         frozen = frozenset(Hypothesis(Kind.FAILED_GATEWAY, item) for item in [*disputed, *self._disputes.disputes])
         find_openings = partial(self.hidden_openings.find_openings, search, as_of_us)
-        was_rejected = self.conclusion.is_rejected if self.conclusion else np.zeros(own.readings.shape, np.bool_)
+        was_rejected = np.zeros(own.readings.shape, np.bool_)
+        if (previous := self.conclusion) is not None:  # A gateway's rejection says nothing about one of its sensors.
+            was_rejected = previous.is_rejected & ~match_values(own.readings["gateway"], previous.distrusted_gateways)
         return (yield from conclude_search(search, frozen, find_openings, was_rejected))
 
     def advance_search(self, budget: Budget) -> bool:
@@ -444,6 +450,12 @@ class Explainer:
             if as_of_us - record.first_at_us < parameters.PARAMETER_TRIAL_US
         )
         interval_us = parameters.TRANSIENT_REFRESH_US if _is_brief(conclusion) else parameters.REFRESH_US
+        # Such a conclusion only decides branches without reports, which expire and return one by one.
+        is_benign = conclusion.shared <= {KNOWN_CHANGE} and not (self.has_slow_sensors or _is_brief(conclusion))
+        is_benign = is_benign and running.is_live and bool(conclusion.positions.any())
+        self._pause_us = parameters.SEARCH_PAUSE_US * is_benign
+        if is_benign and not conclusion.needs_refresh:
+            interval_us = parameters.POSITION_REFRESH_US
         self._refresh_at_us = as_of_us + (parameters.TRIAL_REFRESH_US if is_on_trial else interval_us)
 
     def _adopt_conclusion(self, conclusion: Conclusion, region: Region, as_of_us: int) -> None:

@@ -15,6 +15,8 @@ from gridtwin.estimation.explanations.hypotheses import Explanation, Kind
 from gridtwin.estimation.explanations.reductions import (
     compute_median,
 )
+from gridtwin.estimation.explanations.region import Region
+from gridtwin.estimation.explanations.score import Scorer
 from gridtwin.estimation.explanations.search import Search, Steps
 
 _BRANCH_PARAMETER_KINDS = frozenset({Kind.TAP, Kind.SHIFT, Kind.IMPEDANCE})
@@ -51,21 +53,29 @@ def measure_rival_variances(search: Search, rivals: Rivals) -> Steps[FloatArray]
     variances = np.zeros((region.layout.constraint_start, 2))
     if not rivals.minor:
         return variances
-    believed = yield from _compute_values(search, rivals.believed)
+    believed = yield from _solve_values(search, rivals.believed)
     for rival in rivals.minor:
-        shifts = (yield from _compute_values(search, rival)) - believed
-        shifts[: region.bus_count, 0] -= compute_median(shifts[: region.bus_count, 0])
         sigma_count = parameters.WEAK_PARAMETER_SIGMAS if rival == search.best else parameters.RIVAL_SIGMAS
-        np.fmax(variances[: len(shifts)], (shifts / sigma_count) ** 2, out=variances[: len(shifts)])
+        cover_shifts(region, (yield from _solve_values(search, rival)) - believed, sigma_count, variances)
     return variances
 
 
-def _compute_values(search: Search, explanation: Explanation) -> Steps[FloatArray]:
-    """Return the voltages, injections and flows under `explanation`."""
-    scorer, bus_count = search.scorer, search.scorer.region.bus_count
+def cover_shifts(region: Region, shifts: FloatArray, sigma_count: float, variances: FloatArray) -> None:
+    """Raise `variances` until `sigma_count` sigmas cover `shifts`, a difference of two results of `compute_values`."""
+    shifts[: region.bus_count, 0] -= compute_median(shifts[: region.bus_count, 0])
+    np.fmax(variances[: len(shifts)], (shifts / sigma_count) ** 2, out=variances[: len(shifts)])
+
+
+def _solve_values(search: Search, explanation: Explanation) -> Steps[FloatArray]:
     assumptions = search.hypotheses.create_assumptions(explanation)
-    point = scorer.solve(assumptions, search.get_fit(search.best).point).point
+    point = search.scorer.solve(assumptions, search.get_fit(search.best).point).point
     yield
+    return compute_values(search.scorer, point)
+
+
+def compute_values(scorer: Scorer, point: FloatArray) -> FloatArray:
+    """Return the voltages, injections and flows at `point`."""
+    bus_count = scorer.region.bus_count
     shunts = scorer.evidence.shunts * point[:bus_count, 1] ** 2
     injections = np.column_stack([shunts.real, shunts.imag])
     np.add.at(injections, scorer.region.layout.end_bus, point[bus_count:])
