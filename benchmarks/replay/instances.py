@@ -81,13 +81,20 @@ def list_past_times(instance):
     return [instance.fault_times_us[0] + round(1e6 * random.uniform(*delays_s)) for delays_s in PAST_STATE_DELAYS_S]
 
 
+def select_sample(instance, versions):
+    """Return the version whose accuracy and inferred labels are checked."""
+    start_us, end_us = instance.simulation.measurement_start_us, instance.fault_times_us[-1] + SAMPLE_DELAY_US
+    checked = [version for version in versions if version.as_of_us >= start_us]
+    return next((version for version in checked if version.as_of_us >= end_us), checked[-1])
+
+
 async def replay_instance(instance, options, inspect=None):
     """Return the instance's Result, and the non-exempt errors of its versions.
 
     `inspect` is called with (pipeline, sample, frames) before each version is checked.
     """
     simulation, findings = instance.simulation, Findings()
-    pipeline, monitor, sample = Pipeline(simulation, options), ErrorMonitor(simulation), None
+    pipeline, monitor, versions = Pipeline(simulation, options), ErrorMonitor(simulation), []
     start_us, state_findings = simulation.measurement_start_us, Findings()
     checker = StateChecker(simulation.system, state_findings)
     observable = Observable(simulation.system, np.ones(len(simulation.system.sensors), bool))
@@ -97,9 +104,8 @@ async def replay_instance(instance, options, inspect=None):
         if version.as_of_us >= start_us:
             checker.check(version.state, observable, format_offset(simulation, version.as_of_us))
             monitor.add_version(version.state, version.as_of_us, version.received_at_us)
-            if sample is None or sample.as_of_us < instance.fault_times_us[-1] + SAMPLE_DELAY_US:
-                sample = version
-    errors = monitor.finish(findings)
+            versions.append(version)
+    errors, sample = monitor.finish(findings), select_sample(instance, versions)
     if count := pipeline.workers.unfounded_count:
         state_findings.add_violation("P5", f"the final check has withheld {count} unfounded labels", count)
     for time_us in list_past_times(instance):

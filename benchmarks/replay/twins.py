@@ -16,14 +16,21 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from benchmarks.replay.instances import add_space_arguments, create_space, list_past_times, replay_instance
+from benchmarks.replay.instances import (
+    add_space_arguments,
+    create_space,
+    list_past_times,
+    replay_instance,
+    select_sample,
+)
 from benchmarks.replay.pipeline import START_US, PipelineOptions
 from gridtwin.model.sensors import FIRST_BRANCH_KIND, Position, SensorKind
 from gridtwin.model.settings import apply_settings, create_unknown_settings
 from gridtwin.simulator.instances import create_instance
 from gridtwin.simulator.tables import find_active
+from gridtwin.verification.accuracy import SampleEvaluation
 from gridtwin.verification.false_values import FALSE_VALUE_SIGMAS, MIN_FALSE_ERRORS, check_durations, check_past_state
-from gridtwin.verification.field import get_true_quantities, get_true_voltages
+from gridtwin.verification.field import flatten_tables, get_true_quantities, get_true_voltages
 from gridtwin.verification.network import find_components, find_supplied_buses, get_kind_offsets, get_sensor_rows
 from gridtwin.verification.records import ERROR_DTYPE, MAX_DURATIONS_S
 from gridtwin.verification.reference import estimate_reference, wrap_angle
@@ -57,10 +64,17 @@ class Verdict:
 
 
 def compute_noise_free_readings(simulation, row):
-    """Return what each sensor reads during the true state `row`, with its fault and without its noise."""
+    """Return what each sensor reads during the true state `row`, with its fault and without its noise.
+
+    A gateway that is offline throughout sends nothing, so its sensors count as correct.
+    """
     tables = simulation.tables
     values = tables.truth[row, tables.sensors["column"]].astype(np.float64)
     active = tables.corruptions[find_active(tables.corruptions, row)]
+    start_us, end_us = np.append(simulation.flow_times_us, simulation.end_us)[row : row + 2]
+    periods, gateways = simulation.get_offline_periods(), simulation.system.sensors.gateway_index
+    offline = periods["gateway_index"][(periods["start_us"] <= start_us) & (end_us <= periods["end_us"])]
+    active = active[~np.isin(gateways[active["sensor_index"]], offline)]
     sources = tables.truth[np.where(active["is_frozen"], active["start_row"], row), active["column"]]
     values[active["sensor_index"]] = active["gain"] * sources + active["bias"]
     return values
@@ -142,11 +156,28 @@ def count_unexplained_errors(grid, twin, tables):
     return int(np.count_nonzero(~np.concatenate(is_right)))
 
 
+def list_invented_values(simulation, sample):
+    rows, state = np.flatnonzero(SampleEvaluation(simulation, sample).find_invented_values()), sample.state
+    values = np.zeros(len(rows), ERROR_DTYPE)
+    values["index"] = rows
+    for name in ("value", "sigma"):
+        values[name] = flatten_tables(simulation.system.grid, state.buses[name], state.branches[name])[rows]
+    return values
+
+
 async def list_wrong_answers(instance):
-    """Return (as-of time, error tables) for the errors that last too long, and for those of the past states."""
-    simulation, pipelines = instance.simulation, set()
+    """Return (as-of time, error tables) for the errors that last too long, and for those of the past states.
+
+    The sample's inferred values that the true topology leaves undetermined count too.
+    """
+    simulation, pipelines, samples = instance.simulation, set(), []
     options = PipelineOptions(100.0, keeps_entries=True)
-    _, versions = await replay_instance(instance, options, lambda pipeline, *_: pipelines.add(pipeline))
+
+    def record_version(pipeline, sample, _frames):
+        pipelines.add(pipeline)
+        samples.append(sample)
+
+    _, versions = await replay_instance(instance, options, record_version)
     times_us, (pipeline,) = np.array([version.received_at_us for version in versions]), pipelines
     lasting = [
         [*check_durations(simulation, name, times_us, [version.tables[table] for version in versions], Findings())]
@@ -159,6 +190,8 @@ async def list_wrong_answers(instance):
         )
         for version in versions
     ]
+    sample = select_sample(instance, samples)
+    answers.append((sample.as_of_us, [list_invented_values(simulation, sample), *[np.zeros(0, ERROR_DTYPE)] * 2]))
     for time_us in list_past_times(instance):
         state = pipeline.compute_past_state(time_us)
         answers.append((time_us, check_past_state(simulation, state, time_us, simulation.end_us, Findings())))

@@ -17,6 +17,8 @@ from benchmarks.outside.cases import create_field, judge_states, replay_field
         pytest.param("busbar_split", 209, id="a split busbar that is far less probable than a failed gateway"),
         pytest.param("busbar_split", 0, id="a split busbar that fits as a meter and an impedance"),
         pytest.param("busbar_split", 2, id="a split busbar that fits as a failed gateway"),
+        pytest.param("wrong_connection", 114, id="an unmetered line that ends elsewhere looks open"),
+        pytest.param("wrong_connection", 312, id="the same across areas"),
         pytest.param("capacitor_bypass", 0, id="an impedance far outside its prior"),
         pytest.param("p_q_swapped", 115, id="a bad meter that fits as a load at a zero injection"),
         pytest.param("crossed_bays", 8, id="crossed meters that fit as an unresponsive gateway"),

@@ -7,6 +7,7 @@ from gridtwin.estimation.estimator import Estimator
 from gridtwin.model.sensors import Position, SensorKind
 from gridtwin.model.state import Label
 from tests.estimation.support import POWER_KINDS, create_case, create_system, find_meshed_branches
+from tests.estimation.timeline import create_chain_system
 
 INTERVAL_US = 600_000
 
@@ -40,3 +41,15 @@ def test_a_measured_flow_renews_the_evidence_of_a_closed_position(is_tie):
     breakers = estimate_without_statuses(system, [])[np.isin(system.breakers.branch_index, branches)]
     assert (breakers["label"] == Label.INFERRED).all()
     assert (breakers["evidence_age_us"] < INTERVAL_US).all()
+
+
+@pytest.mark.parametrize(("flow_sigmas", "is_dated_by_newest"), [(9, False), (40, True)])
+def test_a_fused_flow_has_its_newest_age_only_if_no_fused_reading_can_be_zero(flow_sigmas, is_dated_by_newest):
+    points = [("voltage_pu", 1, "", 0.002), ("q_flow_mvar", 1, "from", 1), ("breaker", 1, "from", "")]
+    points += [("p_flow_mw", 1, "from", 1)] * 2
+    case = create_case(create_chain_system([(0, 0), (flow_sigmas, 0)], (0.005, 0.03, 0), points), noise=0)
+    case.is_present[case.system.sensors.kind == SensorKind.BREAKER] = False
+    case.time_us[case.find_sensors(SensorKind.P_FLOW_MW, 0)[0]] -= 2_000_000
+    (breaker,) = case.estimate(is_live=True).breakers
+    assert (breaker["position"], breaker["label"]) == (Position.CLOSED, Label.INFERRED)
+    assert breaker["evidence_age_us"] == (0 if is_dated_by_newest else 2_000_000)

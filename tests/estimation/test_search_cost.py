@@ -63,6 +63,25 @@ def test_only_a_small_error_that_lasts_wakes_the_neighbours(estimator, monkeypat
     assert bool(wakes) == is_woken
 
 
+def test_statuses_that_expire_one_by_one_share_searches_and_a_fault_does_not_wait(estimator, monkeypatch):
+    system, searches = estimator.system, record_calls(monkeypatch, Search, "run")
+    branches = np.arange(30)
+
+    def estimate_step(step, error_mw=0):
+        case = create_case(system, step, time_s=0.05 * step)
+        kinds = [SensorKind.P_FLOW_MW, SensorKind.Q_FLOW_MVAR, SensorKind.CURRENT_KA, SensorKind.BREAKER]
+        case.is_present[case.find_sensors(kinds, branches[:step])] = False
+        case.value[faulty := case.find_sensors(SensorKind.P_FLOW_MW, faulty_branch, 0)] += error_mw
+        return np.isin(faulty, case.estimate(estimator, is_live=True).rejections["sensor_index"]).all()
+
+    faulty_branch = next(item for item in find_meshed_branches(system, False, 20) if item > branches[-1])
+    assert faulty_branch < system.partition.branch_start[1]
+    for step in range(1, 26):
+        estimate_step(step)
+    assert 3 <= sum(search.scorer.region.own.area == 0 for search, *_ in searches) <= 6
+    assert [estimate_step(step, 200) for step in (26, 27)][-1]
+
+
 def test_a_worker_reports_a_backlog_until_its_searches_have_caught_up(estimator, monkeypatch):
     system, backlogs = estimator.system, []
     monkeypatch.setattr(Estimator, "advance_deferred_search", lambda _: False)

@@ -6,6 +6,7 @@ import pytest
 from benchmarks.replay.pipeline import START_US
 from benchmarks.replay.twins import MAX_MISFIT_SIGMAS, fit_twin_state, judge_instance
 from gridtwin.simulator.instances import NETWORKS, InstanceSpace, create_instance
+from gridtwin.verification.accuracy import SampleEvaluation
 from gridtwin.verification.records import ERROR_DTYPE
 
 SPACE = InstanceSpace(networks=NETWORKS["held_out"])
@@ -24,6 +25,20 @@ SPACE = InstanceSpace(networks=NETWORKS["held_out"])
 )
 async def test_every_wrong_answer_is_right_in_a_twin_without_a_fault(seed):
     verdict = await judge_instance(create_instance(seed, START_US, SPACE))
+    assert verdict.is_undecidable, verdict
+
+
+async def test_the_open_statuses_of_a_gateway_that_restarts_into_a_blackout_are_right_in_a_twin():
+    verdict = await judge_instance(create_instance(17, START_US, InstanceSpace()))
+    assert verdict.is_undecidable, verdict
+
+
+async def test_the_values_that_rest_on_a_wrong_zero_injection_are_right_in_a_twin(monkeypatch):
+    """The checker accepts these values, unless its reference loses the model's zero injections."""
+    estimate, faults = SampleEvaluation._estimate, ["radial_trip", "stuck_both_ends", "unmodelled_load"]
+    monkeypatch.setattr(SampleEvaluation, "_estimate", lambda *arguments: estimate(*arguments[:3]))
+    space = InstanceSpace(faults, [1, 2], sensor_densities=[5], area_counts=[1])
+    verdict = await judge_instance(create_instance(21, START_US, space))
     assert verdict.is_undecidable, verdict
 
 

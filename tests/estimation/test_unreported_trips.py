@@ -61,6 +61,7 @@ async def test_priors_do_not_decide_a_dispute_between_two_gateways(seed):
         pytest.param(460679, id="the gateway that shows the trip is cheaper to discard"),
         pytest.param(461022, id="its voltages are the only live ones in a blackout"),
         pytest.param(461589, id="the far status is stuck too"),
+        pytest.param(200114, id="a restoration hides the misfit just after the gateway has been blamed"),
         pytest.param(461839, id="the misfit is small, and no reading has stepped"),
     ],
 )

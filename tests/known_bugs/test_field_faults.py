@@ -19,7 +19,7 @@ def create_case(reason, *values):
 @pytest.mark.parametrize(
     ("seed", "failure"),
     [
-        create_case("E1: a false value lasts over 1 s in some random instances", 300050, "false_value"),
+        create_case("E1: old scans refute a tap that has moved since", 460593, "false_value"),
         create_case("E11: values that the readings determine are withheld", 200023, "coverage"),
     ],
 )

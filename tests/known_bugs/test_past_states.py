@@ -3,23 +3,11 @@
 import numpy as np
 import pytest
 
-from benchmarks.replay.instances import replay_instance
-from benchmarks.replay.pipeline import START_US, PipelineOptions
 from gridtwin.model.state import Label
-from gridtwin.simulator.instances import InstanceSpace, create_instance
 from gridtwin.telemetry.layout import STATUS_LOOKBACK_US
 from tests.estimation.timeline import create_ring_system, list_points
 from tests.history.late_timeline import LateTimeline, convert_time
 from tests.history.test_late_readings import end_delays
-
-
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="E4: an error that versions hold for seconds is in past states"
-)
-async def test_a_random_instance_has_no_false_past_state():
-    instance = create_instance(17, START_US, InstanceSpace())
-    result, _ = await replay_instance(instance, PipelineOptions(100.0, keeps_entries=True))
-    assert "past_state" not in result.list_failures(), result.examples
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="H10: inferred values of a brief step stay wide")

@@ -10,7 +10,6 @@ from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.model.sensors import SensorKind
 from gridtwin.simulator.instances import InstanceSpace, create_instance
-from gridtwin.verification.accuracy import SampleEvaluation
 from gridtwin.verification.exemptions import MIN_ENERGIZED_VOLTAGE_PU, Pocket
 from tests.estimation.support import (
     assert_matches_reference,
@@ -20,7 +19,6 @@ from tests.estimation.support import (
     get_coverage,
 )
 from tests.estimation.test_bad_data import find_flow_sensors
-from tests.estimation.test_unreported_trips import ANY_FAULTS, assert_no_wrong_answers, replay_seed
 
 
 def expect_failure(reason):
@@ -76,11 +74,6 @@ async def test_the_first_instance_of_each_fault_passes(seed):
     await assert_instance_passes(seed, InstanceSpace(fault_counts=[1], networks=["synthetic120"]))
 
 
-@expect_failure("E2: beside a frozen gateway and a restoration, a dead bus has 0.97 pu for 2.3 s")
-async def test_a_restoration_does_not_clear_a_frozen_gateway():
-    assert_no_wrong_answers(await replay_seed(200114, ANY_FAULTS))
-
-
 SPARSE_SPACE = InstanceSpace(
     ["radial_trip", "stuck_both_ends", "unmodelled_load"], [1, 2], sensor_densities=[5], area_counts=[1]
 )
@@ -89,13 +82,6 @@ SPARSE_SPACE = InstanceSpace(
 async def test_energization_is_right_without_the_exemption_for_closed_statuses(monkeypatch):
     monkeypatch.setattr(Pocket, "_find_live_buses", lambda pocket: pocket.value > MIN_ENERGIZED_VOLTAGE_PU)
     await assert_instance_passes(25, SPARSE_SPACE)
-
-
-@expect_failure("E8: values are inferred from the model's zero injection at a bus that has an unmodelled load")
-async def test_no_inferred_value_depends_on_a_wrong_zero_injection(monkeypatch):
-    estimate = SampleEvaluation._estimate
-    monkeypatch.setattr(SampleEvaluation, "_estimate", lambda *arguments: estimate(*arguments[:3]))
-    await assert_instance_passes(21, SPARSE_SPACE)
 
 
 @expect_failure("E21: protection levels raise the sigmas near a rejected sensor up to 130 times")

@@ -96,7 +96,7 @@ class SampleEvaluation:
             initial_voltage=get_true_voltages(truth),
         )
 
-    def _find_invented_values(self) -> BoolArray:
+    def find_invented_values(self) -> BoolArray:
         """Return the inferred values that the system's sensors do not determine at the true state.
 
         Noisy readings cannot decide that: where they admit no real solution for a flow that only its loss determines,
@@ -104,6 +104,8 @@ class SampleEvaluation:
         determines a value, no reading can show that its bus has a load.
         """
         is_invented: BoolArray = (self._label == Label.INFERRED) & np.isnan(self.reference.value)
+        # The angle of a de-energized bus has no true value; the check of energization covers that case.
+        is_invented &= np.isfinite(self._truth)
         if is_invented.any():
             used = np.union1d(self.delivered.sensor_index[self._is_analog], self.readings.sensor_index)
             true_value = self._truth[get_sensor_rows(self._grid, self._sensors, used)]
@@ -190,8 +192,7 @@ class SampleEvaluation:
         """P5: nothing is inferred that the readings leave undetermined even on the true topology."""
         state, context = self.sample.state, describe_sample(self._field, self.sample)
         checker = StateChecker(self._field.system, findings, context)
-        # The angle of a de-energized bus has no true value; the check of energization covers that case.
-        is_invented = self._find_invented_values() & np.isfinite(self._truth)
+        is_invented = self.find_invented_values()
         description = "is inferred, but the readings do not determine it"
         checker.report("P5", get_bus_table(self._grid, is_invented), "bus", description, state.buses)
         checker.report("P5", get_branch_table(self._grid, is_invented), "branch", description, state.branches)
