@@ -334,9 +334,7 @@ class Area:
         if is_undecided:
             self.explainer.request_search(Urgency.PROMPT)
         if is_woken:
-            tables = self.tables
-            far_slots = tables.ends["tie_slot"][tables.tie_ends ^ 1]
-            self.explainer.accept_wake(tables.tie_ends[tie_table["flags"][far_slots] & layout.TIE_WAKES != 0])
+            self.explainer.accept_wake()
         self.explainer.release_bounded_branches()
         self.solver.select_structure()
 

@@ -362,7 +362,7 @@ TRIAL_REFRESH_US = 250_000
 MAX_CONFLICT_US = 750_000
 """Derived: the values around a residual that no search explains for this long are withheld. The rest of the 1 s that a
 false value may last is for the variation of the attempts' durations."""
-SEARCH_SLACK_US = 100_000
+SEARCH_SLACK_US = 400_000
 """Fitted: what each lower urgency adds to the deadline by which a worker orders its searches."""
 MISFIT_RETRY_US = 3_000_000
 """Fitted: between searches for a misfit that no single reading shows."""

@@ -7,21 +7,6 @@ from gridtwin.estimation.network.layout import OPEN, Tables
 from gridtwin.estimation.parameters import MAX_CONFLICT_US
 
 
-def find_unsearched_rows(tables: Tables, is_waking_end: BoolArray, since_us: int, due_us: int) -> BoolArray:
-    """Return the rows around which only a search could show an error, because it would leave no residual.
-
-    They have stepped between `since_us` and `due_us` to a value that no known event predicts, or a neighbour's
-    conclusion concerns them.
-    """
-    facts, is_unsearched = tables.facts, np.zeros(len(tables.rows), np.bool_)
-    stepped = np.flatnonzero((since_us < facts["step_time_us"]) & (facts["step_time_us"] <= due_us))
-    predictions = tables.doubts["aligned_value"][stepped]
-    is_predicted = np.abs(facts["value"][stepped] - predictions) < facts["step_size"][stepped] / 2
-    is_unsearched[stepped] = ~is_predicted | (predictions == 0)
-    is_unsearched[2 * tables.flow_start : 2 * tables.current_start : 2] |= is_waking_end
-    return is_unsearched
-
-
 def find_unsearched_zeros(tables: Tables, since_us: int) -> BoolArray:
     """Return the buses that read as de-energized, or at which a breaker has opened after `since_us`."""
     ends, is_unsearched = tables.ends, tables.buses["dead_sensor_count"] > 0
@@ -35,18 +20,15 @@ class ConflictTimer:
         self._durations_us = np.zeros(row_count, np.int64)
         self._has_conflict, self._as_of_us = False, 0
 
-    def find_overdue_rows(
-        self, scores: RecordArray | None, as_of_us: int, is_unsearched: BoolArray | None
-    ) -> RecordArray | None:
+    def find_overdue_rows(self, scores: RecordArray | None, as_of_us: int) -> RecordArray | None:
         """Return 1 for the rows whose conflict would be too old by the next version; None without any.
 
-        `scores` are an attempt's large normalized residuals, or None if it has none. The rows with
-        `is_unsearched` are overdue too.
+        `scores` are an attempt's large normalized residuals, or None if it has none.
         """
         interval_us, self._as_of_us = min(max(as_of_us - self._as_of_us, 0), MAX_CONFLICT_US), as_of_us
         had_conflict, self._has_conflict = self._has_conflict, scores is not None
-        is_overdue = is_unsearched
-        if scores is not None:
-            self._durations_us = (self._durations_us * had_conflict + interval_us) * (scores > 0)
-            is_overdue = (self._durations_us > MAX_CONFLICT_US) | (False if is_unsearched is None else is_unsearched)
-        return is_overdue.astype(np.float32) if is_overdue is not None and is_overdue.any() else None
+        if scores is None:
+            return None
+        self._durations_us = (self._durations_us * had_conflict + interval_us) * (scores > 0)
+        is_overdue = self._durations_us > MAX_CONFLICT_US
+        return is_overdue.astype(np.float32) if is_overdue.any() else None

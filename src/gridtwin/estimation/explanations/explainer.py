@@ -13,7 +13,7 @@ from gridtwin.estimation.alignment.aligner import SHIFT_FIELDS, Aligner, Alignme
 from gridtwin.estimation.explanations import verdicts
 from gridtwin.estimation.explanations.challenges import ChallengeLog
 from gridtwin.estimation.explanations.conclusion import FINDING_DTYPE, Conclusion, conclude_search
-from gridtwin.estimation.explanations.conflicts import find_unsearched_rows, find_unsearched_zeros
+from gridtwin.estimation.explanations.conflicts import find_unsearched_zeros
 from gridtwin.estimation.explanations.disputes import DisputeTracker
 from gridtwin.estimation.explanations.evidence import Evidence, create_evidence
 from gridtwin.estimation.explanations.hidden_openings import HiddenOpeningDetector
@@ -134,9 +134,6 @@ class Explainer:
         """The areas that a new conclusion concerns, and that have not been told."""
         self._announcer, self._disputes = Announcer(self._area), DisputeTracker()
         self.hidden_openings = HiddenOpeningDetector(self._regions.get_masking_buses(self._area))
-        self._waking_ends = np.zeros(len(self._tables.ends), np.bool_)
-        """The ties to the areas that have woken this one, until a search of later readings has ended."""
-        self._woken_at_us = 0
         self._running: _RunningSearch | None = None
         self._carried: tuple[int, Explanation] = 0, EMPTY
         self._log, self._is_challenged, self._concluded_extent = ChallengeLog(), False, 0
@@ -289,17 +286,9 @@ class Explainer:
         """Have the conclusion's hypotheses tested even if they still fit: they may have become unnecessary."""
         self.request_search(Urgency.DEFERRABLE)
 
-    def accept_wake(self, ends: IndexArray) -> None:
-        """The conclusions of the areas at the far side of the tie `ends` concern this one."""
-        self._waking_ends[ends], self._woken_at_us = True, self._as_of_us
+    def accept_wake(self) -> None:
+        """The conclusion of a neighbouring area concerns this one."""
         self.request_search(Urgency.DEFERRABLE)
-
-    def find_overdue_rows(self) -> BoolArray | None:
-        """Return the rows that an overdue search could refute; None without one."""
-        if not self.is_overdue:
-            return None
-        due_us = self._as_of_us + self.interval_us - parameters.MAX_CONFLICT_US
-        return find_unsearched_rows(self._tables, self._waking_ends, self._get_unsearched_time_us(), due_us)
 
     def find_undecided_buses(self) -> BoolArray:
         """Return the buses whose readings or reports of zero power must not be believed before the pending search."""
@@ -442,7 +431,6 @@ class Explainer:
         """Set when the area scores `conclusion` again, and which other areas it wakes."""
         search, as_of_us = running.search, running.as_of_us
         self.woken_areas |= self._announcer.find_woken_areas(search, conclusion, running.is_live)
-        self._waking_ends &= self._woken_at_us > as_of_us
         # One noisy reading can look like a parameter, which then fits the sensor's next readings too.
         is_on_trial = bool(self._announcer.unconfirmed) or any(
             Kind.SHUNT <= item.kind <= Kind.IMPEDANCE and is_weak(search, item)

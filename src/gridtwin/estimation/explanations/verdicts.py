@@ -120,7 +120,7 @@ def write_evidence(
 
 def list_steps(tables: Tables, as_of_us: int) -> RecordArray:
     """Return the recent steps, for the area's `Evidence`."""
-    recent = tables.steps[tables.steps["end_us"] > max(as_of_us - STEP_MEMORY_US, 0)]
+    recent = tables.steps.compress(tables.steps["end_us"] > max(as_of_us - STEP_MEMORY_US, 0))
     steps, rows = np.zeros(len(recent), STEP_DTYPE), recent["row"]
     for name in ("change", "variance", "is_suspect"):
         steps[name] = recent[name]
@@ -178,7 +178,8 @@ def apply_verdicts(tables: Tables, conclusion_age_us: int) -> bool:
         )
         # A voltage that may have collapsed since must not count as evidence of energization.
         is_discarded |= is_magnitude and past.doubt_variance > VOLTAGE_PRIOR_SIGMA_PU**2
-        is_discarded |= buses[past.bus].is_unexplained
+        # A reversed or misscaled reading may leave no residual, so it is unused until a search has confirmed it.
+        is_discarded |= buses[past.bus].is_unexplained or tables.facts[index].is_transformed
         if tables.flow_start <= element:
             change_age_us = min(ends[past.end].change_age_us, ends[past.end ^ 1].change_age_us)
             is_discarded |= row.age_us > change_age_us and tables.branches[past.end // 2].plausible == 0

@@ -3,7 +3,7 @@
 It changes no value. Whichever explanation the estimator has chosen, each sigma then covers these alternatives:
 
 1. The quantity's own reading is right, unless its sensor is rejected. So is that of a flow from which it follows.
-2. An injection whose reading is over 5 s old has stepped since.
+2. An injection whose reading is over 5 s old has stepped since, and with it an equally old flow that supplies it.
 3. A change of the value is wrong, until readings from after its publication confirm it.
 4. A doubt that has widened the sigma still holds, until the readings of that time are replaced.
 
@@ -121,6 +121,26 @@ def _measure_disagreement(target: RecordArray, quantity: RecordArray, noise_sigm
     return float(distance / COVERING_SIGMAS) if distance**2 > noise_sigmas**2 * quantity["variance"] else 0.0
 
 
+@compile_inline
+def _cover_supplied_step(
+    index: CellIndex, quantities: RecordArray, buses: RecordArray, branches: RecordArray, cell: int
+) -> None:
+    """Apply rule 2 to a flow with an old reading, and to its far end, if it carries most of an old injection."""
+    flow, far_row = abs(float(get_cell(buses, branches, cell)["value"])), index.cell_rows[cell ^ _FAR_END]
+    if far_row != NO_ROW and quantities[far_row].oldest_age_us <= MAX_READING_AGE_US:
+        return
+    for side in range(2):
+        row = index.cell_rows[
+            CELLS_PER_ELEMENT * index.end_buses[cell // CELLS_PER_ELEMENT - len(buses), side] + 2 + cell % 2
+        ]
+        power = (
+            abs(quantities[row].value) if row != NO_ROW and quantities[row].oldest_age_us > MAX_READING_AGE_US else 0.0
+        )
+        if power / 2 < flow < 2 * power:
+            for other in (cell, cell ^ _FAR_END):
+                _raise_sigma(index, buses, branches, other, OLD_READING_SHARE * min(flow, power))
+
+
 @compile_entry
 def cover_own_readings(index: CellIndex, quantities: RecordArray, buses: RecordArray, branches: RecordArray) -> None:
     """Apply the rules 1 and 2 to a state's `buses` and `branches`. `quantities` are the frame's."""
@@ -142,14 +162,15 @@ def cover_own_readings(index: CellIndex, quantities: RecordArray, buses: RecordA
         for column in range(CELLS_PER_ELEMENT):
             target, cell = branches[branch, column], CELLS_PER_ELEMENT * (len(buses) + branch) + column
             row = _get_own_row(index, quantities, target, cell)
-            sigma = (
-                0.0
-                if row == NO_ROW
-                else _measure_disagreement(target, quantities[np.uint64(row)], POWER_READING_SIGMAS)
-            )
+            if row == NO_ROW:
+                continue
+            quantity = quantities[np.uint64(row)]
+            sigma = _measure_disagreement(target, quantity, POWER_READING_SIGMAS)
             if sigma > 0:
                 _raise_sigma(index, buses, branches, cell, sigma)
                 _widen_dependent_cells(index, quantities, buses, branches, cell, sigma)
+            if quantity.oldest_age_us > MAX_READING_AGE_US:
+                _cover_supplied_step(index, quantities, buses, branches, cell)
 
 
 @compile_inline

@@ -120,9 +120,7 @@ class Labeller:
         area, explainer = self._area, self._explainer
         progress, as_of_us, is_live = area.progress, area.inputs.as_of_us, area.inputs.is_live
         overdue = self._conflicts.find_overdue_rows(
-            area.scores if progress.residual_score and is_live else None,
-            as_of_us,
-            explainer.find_overdue_rows() if is_live and area.rejects_bad_data else None,
+            area.scores if progress.residual_score and is_live else None, as_of_us
         )
         has_conflict = progress.has_suspicious_rows or overdue is not None
         scores = area.scores if overdue is None else overdue + progress.has_suspicious_rows * area.scores
