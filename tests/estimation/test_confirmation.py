@@ -7,7 +7,7 @@ from gridtwin.estimation.checkpoints import Section, encode_section, read_sectio
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.model.state import Label
 from tests.estimation.test_switching_sequences import list_false_values, run_rapid_sequence
-from tests.estimation.timeline import GENERATORS, Timeline, create_ring_system, import_tables
+from tests.estimation.timeline import GENERATORS, SPUR_ID, Timeline, create_ring_system, import_tables
 from tests.support.instances import replay_seed
 
 INTERFACES = {
@@ -40,6 +40,15 @@ def test_the_sigma_of_an_injection_covers_a_step_once_its_reading_is_five_second
     timeline.advance(3)
     injection = INTERFACES[interface](timeline).buses[timeline.find_bus(5), 2]
     assert 6 * injection["sigma"] > 0.29 * abs(injection["value"])
+
+
+def test_the_sigma_of_an_old_flow_covers_a_step_of_the_old_injection_that_it_supplies():
+    timeline = Timeline(create_ring_system(scanned_buses=range(1, 11)))
+    timeline.advance(2.5)
+    timeline.change_load(10, 7)
+    flows = timeline.advance(6).branches[timeline.find_branch(SPUR_ID), :4:2]
+    assert (6 * flows["sigma"] > 7).all()
+    assert timeline.list_errors(timeline.time_s, timeline.samples[-1].state) == []
 
 
 def step_load(area_count):

@@ -14,6 +14,7 @@ from gridtwin.estimation.solver.patterns import create_pattern
 from gridtwin.model.sensors import Position, SensorKind
 from gridtwin.model.state import Label
 from tests.estimation.support import create_case, create_system, find_meshed_branches, get_errors
+from tests.estimation.timeline import Timeline, create_chain_system, create_ring_system
 
 
 @pytest.fixture
@@ -108,6 +109,27 @@ def test_an_opening_is_not_believed_while_the_search_beside_it_is_overdue(estima
             assert (state.breakers["position"] != Position.OPEN).all()
             assert (state.energized["value"][state.energized["label"] != Label.UNKNOWN] == 1).all()
             assert get_errors(case, state).max() < 6
+
+
+def test_a_reversed_reading_without_redundancy_is_withheld_although_no_search_runs(monkeypatch):
+    points = [("voltage_pu", 1, "", 0.002), ("p_flow_mw", 1, "from", 0.4), ("q_flow_mvar", 1, "from", 0.4)]
+    timeline = Timeline(create_chain_system([(0, 0), (40, 10)], (0.005, 0.03, 0), points))
+    timeline.advance(1)
+    monkeypatch.setattr(Estimator, "advance_deferred_search", lambda _: False)
+    timeline.filters["s1"] = np.negative
+    timeline.advance(2)
+    assert not any(timeline.list_errors(sample.time_s, sample.state) for sample in timeline.samples)
+
+
+def test_an_overdue_search_withholds_no_value_around_a_step_that_all_readings_show(monkeypatch):
+    timeline = Timeline(create_ring_system(3, scanned_buses=[9]))
+    timeline.advance(1)
+    monkeypatch.setattr(Estimator, "advance_deferred_search", lambda _: False)
+    timeline.change_load(10, 8)
+    state = timeline.advance(2)
+    assert any(timeline.estimator.get_area(area).explainer.is_overdue for area in range(3))
+    assert (state.branches["label"] != Label.UNKNOWN).all()
+    assert timeline.list_lasting_errors() == []
 
 
 def test_buses_with_many_branches_keep_the_factor_sparse():

@@ -56,6 +56,8 @@ class Conclusion:
     """Arrays of readings, ends and buses have the shapes of the area's `Evidence`."""
 
     explanation: Explanation
+    established: Explanation
+    """Those of its hypotheses that one noisy reading cannot have suggested."""
     needs_refresh: bool
     """Whether a known change has made the conclusion grant more than the variances of obsolete readings."""
     shared: Explanation
@@ -105,13 +107,14 @@ def conclude_search(
     frozen: Explanation,
     find_openings: Callable[[BoolArray], Int64Array],
     was_rejected: BoolArray,
+    established: Explanation,
 ) -> Steps[Conclusion]:
-    """`frozen` is granted at any cost. `was_rejected` marks the sensors that the previous conclusion has blamed."""
+    """`frozen` is granted at any cost. `was_rejected` and `established` stem from the previous conclusion."""
     yield from score_alternatives(search)
     hypotheses, region = search.hypotheses, search.scorer.region
     plausible, layout, source = search.list_plausible(), region.layout, region.own
     suspected, rivals = frozenset[Hypothesis]().union(*plausible), divide_rivals(search, plausible)
-    hidden = _find_hidden_faults(search, suspected) | (frozen - search.best)
+    hidden = _find_hidden_faults(search, suspected, established) | (frozen - search.best)
     transformations = yield from check_transformations(search, rivals.granted | hidden)
     shared = rivals.granted | hidden | transformations.unconfirmed
     suspected |= shared
@@ -209,8 +212,12 @@ def conclude_search(
         region.own_branches,
         source.buses,
     )
+    explanation = search.best | {item for item in search.carried & suspected if item.kind in LASTING_KINDS} | hidden
     return Conclusion(
-        explanation=search.best | {item for item in search.carried & suspected if item.kind in LASTING_KINDS} | hidden,
+        explanation=explanation,
+        established=(explanation & established)
+        | hidden
+        | {item for item in search.best if not search.is_on_trial(item)},
         needs_refresh=KNOWN_CHANGE in disturbances,
         shared=suspected,
         added_variances=select(lasting, elements),
@@ -302,26 +309,30 @@ def _find_required_branches(search: Search, shared: Explanation, analysis: Analy
     )
 
 
-def _find_hidden_faults(search: Search, shared: Explanation) -> Explanation:
-    """Return the lasting faults that were established earlier, and whose evidence is now in doubt itself.
+def _find_hidden_faults(search: Search, shared: Explanation, established: Explanation) -> Explanation:
+    """Return the faults that were `established` earlier, and whose evidence is now in doubt itself.
 
-    That evidence is at a failed gateway, precedes a change or is in a burst of noise. A gateway that has reported past
-    a change without showing it is frozen until it shows one.
+    That evidence is at a failed gateway or, for a lasting fault, precedes a change or is in a burst of noise. A gateway
+    that has reported past a change without showing it is frozen until it shows one.
     """
+    hypotheses, region = search.hypotheses, search.scorer.region
     dropped = [
         item
-        for item in search.carried - shared
-        if item.kind in LASTING_KINDS | {Kind.WRONG_STATUSES}
-        or (item.kind == Kind.FAILED_GATEWAY and search.hypotheses.has_reported_since_change(item.subject))
+        for item in (search.carried & established) - shared
+        if item.kind in LASTING_KINDS | SENSOR_KINDS | {Kind.WRONG_STATUSES}
+        or (item.kind == Kind.FAILED_GATEWAY and hypotheses.has_reported_since_change(item.subject))
     ]
     if not dropped:
         return frozenset()
-    hop_counts = search.hypotheses.count_hops(
-        item for item in shared if item.kind in (Kind.FAILED_GATEWAY, Kind.CHANGE)
+    failure_hop_counts = hypotheses.count_hops(item for item in shared if item.kind == Kind.FAILED_GATEWAY)
+    hop_counts = np.minimum(failure_hop_counts, hypotheses.count_hops(h for h in shared if h.kind == Kind.CHANGE))
+    noisy_hop_counts = region.hop_counts[region.mark_buses(hypotheses.is_noisy)].min(axis=0, initial=99)
+    np.minimum(hop_counts, noisy_hop_counts, out=hop_counts)
+    return frozenset(
+        item
+        for item in dropped
+        if (failure_hop_counts if item.kind in SENSOR_KINDS else hop_counts)[hypotheses.find_buses(item)].min() <= 1
     )
-    region, is_noisy = search.scorer.region, reduce_any(search.hypotheses.is_noisy)
-    hop_counts = np.minimum(hop_counts, region.hop_counts[region.element_bus[is_noisy]].min(axis=0, initial=99))
-    return frozenset(item for item in dropped if hop_counts[search.hypotheses.find_buses(item)].min() <= 1)
 
 
 def _divide_variances(

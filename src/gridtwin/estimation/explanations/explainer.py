@@ -25,7 +25,7 @@ from gridtwin.estimation.explanations.reductions import (
 from gridtwin.estimation.explanations.region import Region, RegionBuilder
 from gridtwin.estimation.explanations.score import Scorer
 from gridtwin.estimation.explanations.search import EMPTY, Search, Steps
-from gridtwin.estimation.explanations.wakes import Announcer, is_weak
+from gridtwin.estimation.explanations.wakes import Announcer
 from gridtwin.estimation.measurements.readings import MIN_VOLTAGE_PU
 from gridtwin.estimation.network import corrections
 from gridtwin.estimation.network.layout import DEAD, Tables
@@ -136,6 +136,7 @@ class Explainer:
         self.hidden_openings = HiddenOpeningDetector(self._regions.get_masking_buses(self._area))
         self._running: _RunningSearch | None = None
         self._carried: tuple[int, Explanation] = 0, EMPTY
+        self._established = EMPTY
         self._log, self._is_challenged, self._concluded_extent = ChallengeLog(), False, 0
         self._local_doubts = self._extra_doubts = frozenset[int]()
         """Those of the smallest region's latest conclusion, and those that a larger one has added and kept."""
@@ -401,7 +402,7 @@ class Explainer:
         was_rejected = np.zeros(own.readings.shape, np.bool_)
         if (previous := self.conclusion) is not None:  # A gateway's rejection says nothing about one of its sensors.
             was_rejected = previous.is_rejected & ~match_values(own.readings["gateway"], previous.distrusted_gateways)
-        return (yield from conclude_search(search, frozen, find_openings, was_rejected))
+        return (yield from conclude_search(search, frozen, find_openings, was_rejected, self._established))
 
     def advance_search(self, budget: Budget) -> bool:
         """Continue the search while the budget lasts. Return whether it has put a new conclusion into the tables."""
@@ -433,14 +434,12 @@ class Explainer:
         self.woken_areas |= self._announcer.find_woken_areas(search, conclusion, running.is_live)
         # One noisy reading can look like a parameter, which then fits the sensor's next readings too.
         is_on_trial = bool(self._announcer.unconfirmed) or any(
-            Kind.SHUNT <= item.kind <= Kind.IMPEDANCE and is_weak(search, item)
-            for item, record in search.log.records.items()
-            if as_of_us - record.first_at_us < parameters.PARAMETER_TRIAL_US
+            Kind.SHUNT <= item.kind <= Kind.IMPEDANCE and search.is_on_trial(item) for item in search.log.records
         )
         interval_us = parameters.TRANSIENT_REFRESH_US if _is_brief(conclusion) else parameters.REFRESH_US
-        # Such a conclusion only decides branches without reports, which expire and return one by one.
-        is_benign = conclusion.shared <= {KNOWN_CHANGE} and not (self.has_slow_sensors or _is_brief(conclusion))
-        is_benign = is_benign and running.is_live and bool(conclusion.positions.any())
+        # It discards no reading, so a later search only narrows sigmas and decides branches without reports.
+        is_benign = conclusion.shared <= {KNOWN_CHANGE} and not _is_brief(conclusion)
+        is_benign = is_benign and running.is_live and not self.has_slow_sensors
         self._pause_us = parameters.SEARCH_PAUSE_US * is_benign
         if is_benign and not conclusion.needs_refresh:
             interval_us = parameters.POSITION_REFRESH_US
@@ -452,6 +451,7 @@ class Explainer:
         self._concluded_as_of_us, self._attempts_since_conclusion = as_of_us, 0
         is_extended, self._concluded_extent = self.extent > self._concluded_extent, self.extent
         self._carried, self._is_closed_off = (self.extent, conclusion.explanation), region.is_closed_off
+        self._established = conclusion.established
         is_relevant = (
             is_brief
             or conclusion.needs_refresh

@@ -63,13 +63,13 @@ class Search:
         self._occam_point: FloatArray | None = None
         self._latest: Explanation | None = None
         self._start: FloatArray | None = None
-        self._base, self._freedom = EMPTY, 0.0
+        self._base, self._freedom, self._as_of_us = EMPTY, 0.0, 0
         self._consistent_cost = np.inf
         """The least net cost of an explanation that fits."""
 
     def run(self, carried: Explanation, log: ChallengeLog, as_of_us: int) -> Steps[None]:
         """`carried` and `log`, the previous search's results, only choose where this one looks."""
-        complete = self.hypotheses.complete
+        complete, self._as_of_us = self.hypotheses.complete, as_of_us
         self.carried = frozenset(filter(self._is_possible, carried))
         carried = self.carried if log.best is None else self.carried & log.best
         self._base = complete(frozenset(item for item in carried if item.kind == Kind.MODEL))
@@ -167,6 +167,18 @@ class Search:
     def get_cost(self, hypothesis: Hypothesis, explanation: Explanation) -> float:
         """Return what `hypothesis` adds to the cost of `explanation`, apart from its effect on the squares."""
         return self.hypotheses.get_prior_cost(hypothesis) + self._get_occam_cost(hypothesis, explanation)
+
+    def is_weak(self, hypothesis: Hypothesis) -> bool:
+        """Return whether one noisy reading could be all the evidence for `hypothesis`, after `run`."""
+        if Kind.POSITION <= hypothesis.kind != Kind.NOISY_GATEWAY or hypothesis in self.hypotheses.evident_failures:
+            return False
+        record = self.log.records.get(hypothesis)
+        return record is not None and record.significance < parameters.URGENT_SIGMAS
+
+    def is_on_trial(self, hypothesis: Hypothesis) -> bool:
+        """Return whether `hypothesis` is weak, and so new that its sensors may not have reported again."""
+        is_weak = self.is_weak(hypothesis)
+        return is_weak and self._as_of_us - self.log.records[hypothesis].first_at_us < parameters.PARAMETER_TRIAL_US
 
     def get_fit(self, explanation: Explanation) -> Fit:
         return self._fits[explanation]

@@ -2,18 +2,9 @@
 
 import numpy as np
 
-from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.conclusion import Conclusion
-from gridtwin.estimation.explanations.hypotheses import KNOWN_CHANGE, Hypothesis, Kind
+from gridtwin.estimation.explanations.hypotheses import KNOWN_CHANGE, Kind
 from gridtwin.estimation.explanations.search import Search
-
-
-def is_weak(search: Search, hypothesis: Hypothesis) -> bool:
-    """Return whether one noisy reading could be all the evidence for `hypothesis`."""
-    if Kind.POSITION <= hypothesis.kind != Kind.NOISY_GATEWAY or hypothesis in search.hypotheses.evident_failures:
-        return False
-    record = search.log.records.get(hypothesis)
-    return record is not None and record.significance < parameters.URGENT_SIGMAS
 
 
 class Announcer:
@@ -33,7 +24,7 @@ class Announcer:
                 continue
             homes = set(np.unique(search.scorer.region.bus_area[search.hypotheses.find_buses(hypothesis)]).tolist())
             areas = (conclusion.affected_areas if self._area in homes else homes) - {self._area}
-            if areas and may_wait and key not in previous and is_weak(search, hypothesis):
+            if areas and may_wait and key not in previous and search.is_weak(hypothesis):
                 self.unconfirmed.add(key)
             else:
                 self._announced.add(key)

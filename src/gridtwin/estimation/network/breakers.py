@@ -214,7 +214,9 @@ def choose_positions(tables: Tables) -> bool:
         branch, first, second = tables.branches[index], ends[2 * index], ends[2 * index + 1]
         for end in (first, second):  # The far report of a tie is not current yet.
             if branch.plausible and end.is_own and end.report != end.assumed_report:
-                branch.plausible, needs_search = 0, True
+                # The reports of a distrusted gateway do not stand in for the conclusion.
+                branch.plausible, needs_search = ALL_HYPOTHESES * (first.is_distrusted or second.is_distrusted), True
+                branch.may_be_bounded = False
         if branch.is_tie:
             continue
         branch.is_bounded = False
