@@ -186,6 +186,8 @@ class Area:
         self._is_reset = False
         self.load_checkpoint(checkpoint)
         self._states.adopt_flush_intervals(read_section(checkpoint, Section.FLUSH_INTERVALS))
+        if self._rejects_bad_data:
+            self.explainer.adopt_disputes(read_section(checkpoint, Section.DISPUTES))
         self.final_checks.adopt_values(state, checkpoint, 0 if self._adopted is None else self._adopted[1])
         if state is not None:
             self.load_start(state)
@@ -201,6 +203,7 @@ class Area:
             self._checkpoints.encode_checkpoint(self._history, self.inputs.as_of_us)
             + self.final_checks.encode_sections()
             + encode_section(Section.FLUSH_INTERVALS, self._states.encode_flush_intervals())
+            + encode_section(Section.DISPUTES, self.explainer.encode_disputes())
         )
 
     def load_checkpoint(self, checkpoint: bytes, keys: CheckpointKeys | None = None) -> None:

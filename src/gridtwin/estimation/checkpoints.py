@@ -102,6 +102,8 @@ class Section(IntEnum):
     FLUSH_INTERVALS = 2
     """`states.FLUSH_INTERVAL_DTYPE`."""
     STATUS_DOUBTS = 3
+    DISPUTES = 4
+    """`disputes.DISPUTE_DTYPE`."""
 
 
 def encode_section(section: Section, payload: bytes) -> bytes:

@@ -23,7 +23,12 @@ from gridtwin.estimation.explanations.search import Search, Steps
 from gridtwin.estimation.measurements.readings import DEAD_VOLTAGE_PU, MIN_VOLTAGE_PU
 from gridtwin.estimation.network.layout import OPEN, UNREPORTED
 from gridtwin.estimation.parameters import MAX_CONFIRMATION_DELAY_US, MAX_CONFLICT_US, STEP_MEMORY_US
+from gridtwin.model.catalog import get_sensor_keys
 from gridtwin.model.frame import NO_AGE_US
+from gridtwin.model.system import System
+
+DISPUTE_DTYPE = np.dtype([("sensor_key", "<i8"), ("first_us", "<i8"), ("last_us", "<i8"), ("timeout_us", "<i8")])
+"""A checkpoint's record. A gateway has no permanent key, so that of its first sensor stands for it."""
 
 
 @dataclass
@@ -45,6 +50,19 @@ class DisputeTracker:
         """By a fault's kind and the system's bus: the as-of times of the first and of the latest search with it."""
         self._changed_at_us: dict[int, int] = {}
         """By gateway: when it last showed a change, as a frozen one cannot."""
+
+    def encode_disputes(self, system: System) -> bytes:
+        if not self.disputes:
+            return b""
+        keys = get_sensor_keys(system, system.gateway_sensor_start[list(self.disputes)]).tolist()
+        times_us = ((item.first_us, item.last_us, item.timeout_us) for item in self.disputes.values())
+        return np.array([(key, *times) for key, times in zip(keys, times_us, strict=True)], DISPUTE_DTYPE).tobytes()
+
+    def load_disputes(self, system: System, payload: bytes) -> None:
+        keys = get_sensor_keys(system, np.arange(len(system.sensors)))
+        for key, *times_us in np.frombuffer(payload, DISPUTE_DTYPE).tolist():
+            for gateway in system.sensors.gateway_index[keys == key].tolist():
+                self.disputes[gateway] = _Dispute(np.zeros(0), *times_us)
 
     def update_disputes(self, search: Search, as_of_us: int) -> Steps[None]:
         hypotheses, doubts = search.hypotheses, _list_doubted_openings(search)
@@ -68,13 +86,20 @@ class DisputeTracker:
             else:
                 due_us = min(onsets_us) + MAX_CONFIRMATION_DELAY_US
             # The first searches find the faults that have always been there.
-            if as_of_us < due_us or max(onsets_us) - self.first_attempt_at_us < 2 * MAX_CONFLICT_US:
+            is_due = as_of_us >= due_us and max(onsets_us) - self.first_attempt_at_us >= 2 * MAX_CONFLICT_US
+            if not (is_due or self.disputes):
                 continue
             is_near = hop_counts[hypotheses.region.element_bus] <= parameters.CLUSTER_HOP_COUNT
             # An area may first see another area's old fault long after its onset.
             is_remote = bool(hop_counts[hypotheses.region.own.buses].all())
             for gateway in np.unique(hypotheses.gateways[is_near[:, None] & hypotheses.has_reading]).tolist():
-                is_later = self._find_unresponsive_readings(hypotheses, gateway, cluster, as_of_us, is_remote)
+                if gateway in self.disputes and self.disputes[gateway].timeout_us > MAX_CONFLICT_US:
+                    # Its cause may precede a failover, and `_clear_changed_gateways` ends it.
+                    is_later = (hypotheses.gateways == gateway) & hypotheses.has_reading
+                elif is_due:
+                    is_later = self._find_unresponsive_readings(hypotheses, gateway, cluster, as_of_us, is_remote)
+                else:
+                    continue
                 if is_later.any() and (yield from _is_only_witness(search, gateway, is_later, cluster)):
                     self._renew_dispute(search, gateway, as_of_us, is_significant)
         self.disputes = {key: item for key, item in self.disputes.items() if as_of_us - item.last_us < item.timeout_us}

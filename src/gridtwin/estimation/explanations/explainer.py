@@ -302,6 +302,17 @@ class Explainer:
         """Have the doubts searched that the area has taken over from another worker."""
         self._request, self._running = max(self._request, Urgency.PROMPT), None
 
+    def encode_disputes(self) -> bytes:
+        return self._disputes.encode_disputes(self._regions.system)
+
+    def adopt_disputes(self, payload: bytes) -> None:
+        """Continue the disputes of a checkpoint. The area's gateways among them stay unused until it has searched."""
+        if payload:
+            self._disputes.load_disputes(self._regions.system, payload)
+            gateways = [item - self._first_gateway for item in self._disputes.disputes if item >= self._first_gateway]
+            self._tables.doubts["added_variance"][match_values(self._tables.history["gateway"], gateways)] = np.inf
+            self.request_handover()
+
     def set_model_sigma(self, sigma: float, is_needed_everywhere: bool) -> None:
         """Adopt the whole grid's error of impedances. With `is_needed_everywhere`, a quiet area searches too."""
         if sigma > 1.5 * self._model_sigma and (is_needed_everywhere or self.conclusion is not None):
