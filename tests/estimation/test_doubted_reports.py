@@ -159,8 +159,7 @@ def test_a_refuted_opening_is_not_believed_when_the_readings_that_refuted_it_exp
 def test_a_scanned_reading_loses_weight_once_its_gateway_has_expired(system, age_us):
     system = replace(system, sensors=replace(system.sensors, scan_period_s=np.full(len(system.sensors), 10.0)))
     case = create_case(system)
-    _, branch, _ = find_leaf(case, [SensorKind.P_FLOW_MW])
-    frames = case.get_frames()
+    (branch,), frames = find_meshed_branches(system, False, 1), case.get_frames()
     for frame in frames:
         frame.quantities["flags"] |= np.uint8(QuantityFlag.SCANNED)
         frame.quantities["newest_age_us"] = frame.quantities["oldest_age_us"] = age_us

@@ -14,7 +14,7 @@ from gridtwin.estimation.solver.patterns import create_pattern
 from gridtwin.model.sensors import Position, SensorKind
 from gridtwin.model.state import Label
 from tests.estimation.support import create_case, create_system, find_meshed_branches, get_errors
-from tests.estimation.timeline import Timeline, create_chain_system, create_ring_system
+from tests.estimation.timeline import Timeline, create_chain_system, create_ring_system, list_points
 
 
 @pytest.fixture
@@ -79,7 +79,7 @@ def test_statuses_that_expire_one_by_one_share_searches_and_a_fault_does_not_wai
     assert faulty_branch < system.partition.branch_start[1]
     for step in range(1, 26):
         estimate_step(step)
-    assert 3 <= sum(search.scorer.region.own.area == 0 for search, *_ in searches) <= 6
+    assert 3 <= sum(search.scorer.region.own.area == 0 for search, *_ in searches) <= 8
     assert [estimate_step(step, 200) for step in (26, 27)][-1]
 
 
@@ -122,14 +122,28 @@ def test_a_reversed_reading_without_redundancy_is_withheld_although_no_search_ru
 
 
 def test_an_overdue_search_withholds_no_value_around_a_step_that_all_readings_show(monkeypatch):
-    timeline = Timeline(create_ring_system(3, scanned_buses=[9]))
+    timeline = Timeline(create_ring_system(scanned_buses=[9]))
     timeline.advance(1)
     monkeypatch.setattr(Estimator, "advance_deferred_search", lambda _: False)
     timeline.change_load(10, 8)
     state = timeline.advance(2)
-    assert any(timeline.estimator.get_area(area).explainer.is_overdue for area in range(3))
+    assert timeline.estimator.get_area(0).explainer.is_overdue
     assert (state.branches["label"] != Label.UNKNOWN).all()
     assert timeline.list_lasting_errors() == []
+
+
+def test_a_changed_report_does_not_restore_the_trust_in_a_restarted_gateway_before_the_next_search(monkeypatch):
+    timeline = Timeline(create_ring_system())
+    timeline.advance(1)
+    for name, (bus, kind, *_) in list_points().items():
+        if bus == 6:
+            timeline.filters[name] = lambda _, kind=kind: Position.OPEN if kind == "breaker" else 0.0
+    for far_position in (Position.CLOSED, Position.BAD):
+        timeline.filters["cb5from"], timeline.due_times_s[:] = lambda _, value=far_position: value, 0.0
+        timeline.advance(0.1)
+    monkeypatch.setattr(Estimator, "advance_deferred_search", lambda _: False)
+    for _ in range(5):
+        assert timeline.advance(0.1).breakers["position"][timeline.find_breaker(5, 1)] != Position.OPEN
 
 
 def test_buses_with_many_branches_keep_the_factor_sparse():

@@ -6,7 +6,10 @@ import pytest
 
 from benchmarks.replay.instances import replay_instance
 from benchmarks.replay.pipeline import START_US, PipelineOptions
+from gridtwin.estimation.checkpoints import Section, read_section
+from gridtwin.history.estimator import split_state
 from gridtwin.simulator.instances import NETWORKS, InstanceSpace, create_instance
+from gridtwin.verification.false_values import ErrorFinder
 
 ANY_FAULTS = InstanceSpace(networks=NETWORKS["held_out"])
 FROZEN_GATEWAY = InstanceSpace(["frozen_with_noise"], [1], NETWORKS["held_out"])
@@ -67,6 +70,24 @@ async def test_priors_do_not_decide_a_dispute_between_two_gateways(seed):
 )
 async def test_a_disputed_gateway_gives_no_wrong_answer(seed):
     assert_no_wrong_answers(await replay_seed(seed, ANY_FAULTS))
+
+
+async def test_a_dispute_outlasts_a_failover():
+    instance, moved_areas = create_instance(461839, START_US, ANY_FAULTS), []
+    simulation, finder = instance.simulation, ErrorFinder(instance.simulation)
+
+    def move_areas_during_dispute(pipeline, sample, _frames):
+        workers = pipeline.workers
+        if moved_areas:
+            assert len(finder.find_errors(sample.state, sample.as_of_us, sample.received_at_us).breakers) == 0
+            assert any(read_section(item, Section.DISPUTES) for item in workers.checkpoints.values())
+        elif sample.as_of_us > simulation.measurement_start_us + 8_000_000:
+            for area, state in enumerate(split_state(simulation.system, sample.state)):
+                workers.estimators[0].adopt(area, state, workers.checkpoints[area])
+                moved_areas.append(area)
+
+    await replay_instance(instance, PipelineOptions(100.0, keeps_entries=True), move_areas_during_dispute)
+    assert moved_areas
 
 
 async def test_the_last_live_readings_before_a_dead_bus_may_be_frozen():

@@ -348,6 +348,8 @@ POSITION_REFRESH_US = 2_000_000
 """Derived: the same for positions that no fault affects. With readings that are 2 s old, clients show them for 5 s."""
 SEARCH_PAUSE_US = 300_000
 """Derived: between searches that find no fault. With two version intervals, it stays within MAX_CONFLICT_US."""
+SEARCH_BURST_COUNT = 3
+"""Fitted: so many searches need no pause. One operation seldom starts more."""
 CHALLENGE_INTERVALS_US = (200_000, 3_000_000)
 """Fitted: a hypothesis whose significance stays the same keeps its rivals this long, when it is new and at most."""
 MAX_SIGNIFICANCE_RATIO = 2.0

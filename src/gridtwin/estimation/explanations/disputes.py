@@ -93,8 +93,8 @@ class DisputeTracker:
             # An area may first see another area's old fault long after its onset.
             is_remote = bool(hop_counts[hypotheses.region.own.buses].all())
             for gateway in np.unique(hypotheses.gateways[is_near[:, None] & hypotheses.has_reading]).tolist():
-                if gateway in self.disputes and self.disputes[gateway].timeout_us > MAX_CONFLICT_US:
-                    # Its cause may precede a failover, and `_clear_changed_gateways` ends it.
+                if gateway in self.disputes and self.disputes[gateway].first_us < self.first_attempt_at_us:
+                    # Only the previous worker has seen its cause.
                     is_later = (hypotheses.gateways == gateway) & hypotheses.has_reading
                 elif is_due:
                     is_later = self._find_unresponsive_readings(hypotheses, gateway, cluster, as_of_us, is_remote)

@@ -145,8 +145,8 @@ class Explainer:
         """Whether readings are discounted for a known change, by a conclusion that is not scored again."""
         self._as_of_us = self._concluded_as_of_us = self._refresh_at_us = self.interval_us = 0
         self._attempts_since_conclusion = self._attempts_since_conflict = NO_AGE_US
-        self._pause_us = 0
-        """From the readings of the latest conclusion to those of the next search, unless a residual asks for it."""
+        self._is_paced, self._paced_until_us = False, 0
+        """A token bucket for the searches that follow a conclusion without a fault, unless a residual asks for them."""
         self._conflict_at_us = 0
         """Every attempt since this as-of time has had a large residual."""
 
@@ -158,7 +158,7 @@ class Explainer:
     def wants_evidence(self) -> bool:
         """Whether a search is due. A more urgent request restarts one, unless it can be deferred."""
         if self._running is None:
-            is_paused = 0 < self._as_of_us - self._concluded_as_of_us < self._pause_us
+            is_paused = self._is_paced and self._concluded_as_of_us < self._as_of_us < self._paced_until_us
             return self._request > (Urgency.PROMPT if is_paused else Urgency.NONE)
         return self._request > max(self._running.urgency, Urgency.DEFERRABLE)
 
@@ -266,7 +266,7 @@ class Explainer:
 
     def report_conflict(self, urgency: Urgency) -> None:
         """Like `request_search`, for a cause that is found again if a running search's conclusion leaves it."""
-        self._pause_us = 0
+        self._is_paced = False
         if self._running is None or self._running.urgency < urgency:
             self.request_search(urgency)
 
@@ -333,7 +333,7 @@ class Explainer:
         """Respond to large residuals in the whole grid's solve. Return False if no search can explain them."""
         if self._attempts_since_conflict > 1:
             self._conflict_at_us = self._as_of_us
-        self._attempts_since_conflict = self._pause_us = 0
+        self._attempts_since_conflict, self._is_paced = 0, False
         urgency = Urgency.TENTATIVE if score < parameters.URGENT_SIGMAS else Urgency.PROMPT
         if self._running is not None:
             self._running.urgency = max(self._running.urgency, urgency)
@@ -450,9 +450,10 @@ class Explainer:
         interval_us = parameters.TRANSIENT_REFRESH_US if _is_brief(conclusion) else parameters.REFRESH_US
         # It discards no reading, so a later search only narrows sigmas and decides branches without reports.
         is_benign = conclusion.shared <= {KNOWN_CHANGE} and not _is_brief(conclusion)
-        is_benign = is_benign and running.is_live and not self.has_slow_sensors
-        self._pause_us = parameters.SEARCH_PAUSE_US * is_benign
-        if is_benign and not conclusion.needs_refresh:
+        self._is_paced = is_benign and running.is_live and not self.has_slow_sensors
+        earliest_us = as_of_us - (parameters.SEARCH_BURST_COUNT - 1) * parameters.SEARCH_PAUSE_US
+        self._paced_until_us = min(max(self._paced_until_us, earliest_us), as_of_us) + parameters.SEARCH_PAUSE_US
+        if self._is_paced and not conclusion.needs_refresh:
             interval_us = parameters.POSITION_REFRESH_US
         self._refresh_at_us = as_of_us + (parameters.TRIAL_REFRESH_US if is_on_trial else interval_us)
 
@@ -499,7 +500,7 @@ class Explainer:
         self._adopt_settings(conclusion)
         gateways = [item.subject - self._first_gateway for item in conclusion.shared if item.kind in STATUS_KINDS]
         self.distrusted_status_gateways = gateways
-        ends["is_distrusted"] = match_values(ends["gateway"], gateways)
+        ends["is_distrusted"] = match_values(ends["gateway"], gateways) & (ends["breaker"] >= 0)
         ends["assumed_report"].reshape(-1, 2)[own_ends // 2] = conclusion.reports[own_ends]
         buses["has_missing_load"] = conclusion.has_missing_load
         self._write_conclusion_ages()

@@ -206,6 +206,11 @@ def is_connection_undecided(hypotheses: int) -> bool:
     return hypotheses & BOTH_CLOSED != 0 and hypotheses != BOTH_CLOSED
 
 
+@compile_inline
+def _has_distrusted_report(end: RecordArray) -> bool:
+    return bool(end["is_distrusted"] and end["report"] != UNREPORTED)
+
+
 @compile_entry
 def choose_positions(tables: Tables) -> bool:
     """Set `accepted` for the branches inside the area. Return whether only a search can decide one of them."""
@@ -215,8 +220,9 @@ def choose_positions(tables: Tables) -> bool:
         for end in (first, second):  # The far report of a tie is not current yet.
             if branch.plausible and end.is_own and end.report != end.assumed_report:
                 # The reports of a distrusted gateway do not stand in for the conclusion.
-                branch.plausible, needs_search = ALL_HYPOTHESES * (first.is_distrusted or second.is_distrusted), True
-                branch.may_be_bounded = False
+                is_distrusted = _has_distrusted_report(first) or _has_distrusted_report(second)
+                branch.plausible, needs_search = ALL_HYPOTHESES * is_distrusted, True
+                branch.may_be_bounded &= not is_distrusted
         if branch.is_tie:
             continue
         branch.is_bounded = False
