@@ -2,12 +2,13 @@
 
 import re
 from dataclasses import replace
-from unittest.mock import DEFAULT, patch
+from unittest.mock import DEFAULT, Mock, patch
 
 import numpy as np
 import pytest
 
 from gridtwin.errors import InvalidInputError
+from gridtwin.model.state import Label
 from gridtwin.simulator.record import FLUSH_RECORD_DTYPE, DigestTable, GatewayRecord
 from gridtwin.simulator.simulation import Simulation
 from gridtwin.verification import check_storage, records
@@ -22,6 +23,7 @@ from gridtwin.verification.histogram import NEVER_MS, build_histogram, get_perce
 from gridtwin.verification.overrides import apply_overrides
 from gridtwin.verification.report import build_report
 from gridtwin.verification.serialization import load_document, save_document
+from gridtwin.verification.subscriber import BreakerWatch
 from gridtwin.verification.summary import Findings, Participant, Summary, merge_summaries
 
 
@@ -284,3 +286,20 @@ def test_malformed_summary_is_an_input_error(tmp_path, content):
 def test_invalid_override_is_named(simulation, override):
     with pytest.raises(InvalidInputError, match=override):
         apply_overrides(simulation.scenario, [override])
+
+
+def test_a_late_opening_and_a_late_reclosure_are_two_wrong_periods(simulation):
+    changes, partition = simulation.get_breaker_changes(), simulation.system.partition
+    breaker = changes["breaker_index"][0]
+    opened_at_us, closed_at_us = changes["time_us"][changes["breaker_index"] == breaker][:2]
+    delay_us, watch = closed_at_us - opened_at_us, BreakerWatch(simulation, np.arange(partition.area_count))
+    for now_us in (opened_at_us, closed_at_us - 1, closed_at_us, closed_at_us + delay_us - 1):
+        positions = simulation.get_truth(int(now_us - delay_us)).breaker_positions
+        shown = np.rec.fromarrays([positions, np.full(len(positions), Label.OBSERVED)], names="position,label")
+        by_area = np.split(shown, partition.breaker_start[1:-1])
+        watch.observe(Mock(get_current_breakers=by_area.__getitem__, is_stale=lambda _: False), now_us)
+    periods = watch.get_periods()
+    assert periods[periods["breaker_index"] == breaker].tolist() == [
+        (breaker, opened_at_us, closed_at_us - 1),
+        (breaker, closed_at_us, closed_at_us + delay_us - 1),
+    ]

@@ -118,6 +118,8 @@ class BreakerWatch:
             (time_us, breaker, position), area = self._future.pop()
             self.true_positions[breaker], changed_at_us[breaker] = position, time_us
             self._suspects.add(area)
+            if breaker in self._open_periods:  # The change has made the shown position right.
+                self._closed_periods.append((breaker, *self._open_periods.pop(breaker)))
         previous_periods, self._open_periods = self._open_periods, {}
         for area in list(self._suspects):
             first, breakers = self._breaker_start[area], update.get_current_breakers(area)
