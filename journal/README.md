@@ -144,6 +144,7 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [searches-at-full-size](searches-at-full-size.md) | Searches at 38,000 buses; continued in idle-searches |
 | [idle-searches](idle-searches.md) | Searching only while a worker waits |
 | [search-cost](search-cost.md) | Cheaper searches, and what happens when they fall behind |
+| [search-throughput](search-throughput.md) | Faster and fewer searches, and withholding less while they are late |
 | [separate-machines](separate-machines.md) | From 12 to 1,000 machines |
 
 ## Simulator and checks

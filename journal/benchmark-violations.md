@@ -7,7 +7,7 @@ Three runs had wrong answers without a known cause. Each was traced in virtual t
 |---|---|---|---|---|
 | N210 | A wrong position for 5.15 s | An old conclusion is published with the age of new readings | Not run | Positions are dated by their support |
 | E27 | An injection 7 MW off for 3.7 s | One version is wrong, and the checker then stalls | Not run | The checker reads single cells |
-| E29 | Inferred voltages that no reading determines | An estimated tap counts as known | Yes | Design |
+| E29 | Inferred voltages that no reading determines | An estimated tap counts as known | Yes | Its buses are withheld |
 | E29 | cb-14006f wrong for 10.7 s | No reading shows the trip | Yes | None is possible for the trip itself |
 
 ## N210: the evidence age of an inferred position
@@ -80,8 +80,8 @@ area's Jacobian gains a rank, and `is_determined` accepts both voltages: 1.021 Â
 
 Both releases do it: 0.5.0 from 5.4 to 6.2 s, and 0.4.0 at 8.0 s, each with 8 values within 3 sigma of the truth. The original run's buses were not recorded, and one more run on a cluster had no such sample.
 
-**Design.** Test observability with the nominal or reported parameters: a row that is determined only with the estimated corrections is unknown. The search knows this already, because it has the parameters as
-variables: the conclusion should mark the rows that its null space moves, and the area should withhold them, instead of adding a finite `parameter_variance`. A limit on the sigma would hide this case,
+**The fix.** The search has the taps as variables. Where its analysis determines the voltage at neither end of a branch with a corrected tap, the conclusion marks both buses
+as unexplained, and the area discards their readings (`test_parameter_rivals.py`). A limit on the sigma would hide this case,
 but the replays have voltages with sigmas of 0.2 to 0.45 pu that the reference does determine.
 
 Instance 460680 has another cause. Branch 117 trips behind a gateway that is frozen with noise, and the frozen voltage of the dead bus 111 determines that of bus 9 through it. The
@@ -95,6 +95,18 @@ and the trip moves no sensor of another gateway by more than 0.14 sigma. Both re
 The checker does not exempt it, because any contradicting reading in its pocket forbids that. This pocket has 138 buses, and had 66 such readings at 22 s, before the freeze. The contradictions that were listed are at
 other gateways. **Design:** a contradiction should count only if it is gone with the true position, which takes a second solve of the pocket. That changes the definition of an exempt error, so it was left.
 Whether later changes inside the frozen gateway could reveal the freeze was not examined.
+
+### A false reactive injection
+
+No snapshot tells a wrong shunt from a wrong Q sensor at its bus. That rival was solved only when a challenge was due, so most conclusions left it out of the sigmas. It is now solved in every search.
+
+### Two errors of the checker
+
+- **A late opening and a late reclosure counted as one period.** A client was reported to show cb-31898f wrongly for 7.31 s (`storm_poisson.toml --seed 9101`, with gateways seconds late), although the
+  breaker was open for only 4.03 s. The reclosure makes the shown `closed` right, but the checker missed that if the late `open` arrived before its next look. A true operation now ends the period.
+  The run was not reproduced, so this rests on those times. The two periods would be 4.03 and 3.28 s.
+- **Open:** `find_invented_values` judges on the true topology at the as-of time. A sample 70 ms after a restoration shows 6 buses as de-energized, from zero voltages that are still the newest readings.
+  Their loads are unobservable once they are live, so the zeros count as invented, although they are true within the 5 s that every other check allows.
 
 ### Other violations seen, and not traced
 

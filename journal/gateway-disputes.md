@@ -34,7 +34,7 @@ Coverage is the mean over instances, on the first seeds from 460000 that each ru
 - **"Fits" is too weak.** With 30 degrees of freedom in the discarded rows, the test tolerated a rival that explained nothing of a 6-sigma misfit, and one instance disputed six gateways.
 - **Any later step made a static fault suspect:** a wrong reactance disputed two gateways after a load step that did not concern them (460001).
 - **A dispute at once above 12 sigma** blamed the neighbours of a burst of noise before the burst was recognized (`test_bursts.py`). It would mend 200114, where a restoration hides the misfit
-  1.6 s after it appears. That stays open.
+  1.6 s after it appears. Now a significant dispute outlives its fault as soon as the best explanation blames the gateway itself, which mends that seed.
 - **Ignoring the faults of the first 1.5 s after a start** seemed to gain nothing, and was removed. The suite then showed two static faults that a load step at the start had made suspect, so it is back.
 - **Timing each fault by itself** missed seed 6 of `synthetic120` by 0.4 s, because equivalent faults alternate. A significant one now counts from the first plausible fault nearby.
 - **Releasing the other gateways once the best explanation blames a disputed one** did not mend the coverage of seed 5 of `synthetic120`, and lengthened a false value of 461364 to 1.0 s.
@@ -61,6 +61,9 @@ Both columns have the [final checks](final-checks.md) and [exact zeros](exact-ze
 and 5.0 sigma; they were not traced. Those 60 ran before the last change, which starts no dispute from a late gateway: that had cost so much redundancy that 460570 had a false value for 1.1 s.
 A replay of 8 s of `storm.toml` (seed 7302, 2 million readings a second) had no false value, and 0.24% of its values were unknown.
 
+**Failover.** A checkpoint lists each dispute's times under the key of the gateway's first sensor. The new worker discards the gateway's readings until its first search. It has not seen the
+cause, so any fault nearby that only this gateway witnesses renews the dispute; without that, the dispute expired while the gateway was still frozen.
+
 ## Changed tests
 
 - Seed 5 of `test_the_first_instance_of_each_fault_passes` is now an expected failure of coverage: 0.912 for 0.970. Two gateways contradict each other and neither has stepped, so both are withheld.
@@ -75,12 +78,17 @@ A replay of 8 s of `storm.toml` (seed 7302, 2 million readings a second) had no 
 - **460418.** A load that the model lacks was forgotten when a burst of noise widened the readings that showed it. It now outlasts that, as it does a failed gateway.
 - **E7.** Wrong connections that fit, but cost more than the margin, now widen the sigmas until they cover that rival. A meter that is off by another branch's flow has such a rival too.
   This mends `wrong_connection` 305 and `busbar_split` 209, with a coverage of 1.000 and 0.986. Adding the error to the balances nearby, as for a missing line, gave only half the sigma that 305 needs,
-  because the misplaced line's own equation absorbs the rest. `wrong_connection` 114 and 312 fit as an open branch; they were false before this change, which does not concern them.
+  because the misplaced line's own equation absorbs the rest.
+- **`wrong_connection` 114 and 312** fit as an open branch. An opening that no status, meter or step has shown now costs as much as wrong connections when the two are compared, so that rival is granted.
+  Both have no false value, at a coverage of 0.91 and 0.90. Only widening the sigmas by that rival did not mend them.
 
 ## Twins
 
 `python -m benchmarks.replay.twins` decides whether an instance is undecidable. It fits the model's grid, with the reported positions and settings, to the noise-free readings of every true state
 up to the last wrong answer. Each reading must fit within 3 sigma, without any allowance for a deadband, and each wrong answer must be right in that history. The checker is unchanged.
 
-- The triage fitted one moment. Over the whole history, seed 17 has no twin: its gateway restarts before the blackout, and misfits by 491 sigma then.
+- Seed 17 (E4) first seemed to have no twin: its gateway restarts before the blackout, and misfits by 491 sigma then. But it is offline at that time, so nobody receives those readings.
+  Without them the twin fits within 0.07 sigma. The twin of seed 21 (E8) fits within 2.2 sigma. Tests assert both, instead of two expected failures.
+- A value that is inferred although the true topology leaves it undetermined must be right in the twin too. Seed 460680 has no twin by that definition, because an unrelated load that the model
+  lacks misfits by 38 sigma. Its value is within 2 sigma of the truth.
 - Where the readings leave a choice, plain least squares missed the twin. In 461062 it finds one that fits to 0.0 sigma but has another voltage. With the published value as a further target, the readings fit within 1.9 sigma.

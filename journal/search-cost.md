@@ -76,4 +76,4 @@ These are replays of seed 2 with `--interval-ms 220` and 0.6 steps per ms, which
 | `field_storm` | 8, 10 | 0.45 | 24% | 1.49 s |
 
 `field_storm` still gets about a quarter of the searches that it needs, and alignment takes half of their time. A pocket smaller
-than the region, and one search for the areas that share a fault, are untried.
+than the region, and one search for the areas that share a fault, are untried. [Search throughput](search-throughput.md) continues this note.

@@ -22,7 +22,7 @@ five estimates, and five more scans.
 In 168 past states of 24 instances with outages, trips and slow scans, none had an error before or after. The share of
 unknown flows rose from 0.076 to 0.078, and the CPU time from 0.11 to 0.16 s for each.
 
-**Instance 17, which tests/known_bugs/test_past_states.py expects to fail.** A gateway is offline when its region blacks out at 2.56 s. From 2.71 s it
+**Instance 17, which [is undecidable](../gateway-disputes.md#twins).** A gateway is offline when its region blacks out at 2.56 s. From 2.71 s it
 reports zeros, which are true, and open breakers, which are not. The versions believe some of those reports for at least 5 s, and past states up
 to 2.70 s do not have them, so neither later versions nor earlier frames refute them. No reading tells them from openings after the blackout.
 Estimating the whole grid [after every change](E14-late-readings-beyond-budget.md) left the same 3 errors in 1,060 past states of 265 instances.

@@ -20,6 +20,6 @@ levels](../protection-levels.md) have the cost of a wider reach.
 at the middle bus. With 60 MW and 15 Mvar at the end, the sensors read 60.37 MW and 17.23 Mvar. With 20 MW and 5 Mvar in the middle, and 40 MW and
 10.6 Mvar at the end, they read 60.27 and 17.21. The second line carries 60 or 40 MW. Only an estimator that trusts no zero injection is right in both.
 
-**Tests.** `tests/estimation/test_unchecked_errors.py`; open: `tests/known_bugs/test_strict_checks.py`.
+**Tests.** `tests/estimation/test_unchecked_errors.py`; `tests/estimation/test_twins.py` shows the remaining instance undecidable.
 
 **Cost.** Wider sigmas of unchecked flows near a rejected angle. [E7](E7-wrong-connections.md) has the coverage.
