@@ -31,7 +31,7 @@ changes a solution within the tolerance, and long cascades amplify that. The pro
 
 ## What failed
 
-**Iterating only on the disturbed region** (`experiments/what_if_alternatives/regions.patch`). After the first iteration, only 100 to 2,000 of 36,480 nodes have a mismatch. A node's step
+**Iterating only on the disturbed region** (`experiments/what_if_alternatives/regions.patch`, from before the hints). After the first iteration, only 100 to 2,000 of 36,480 nodes have a mismatch. A node's step
 follows from its ancestors' in the elimination tree, so a region can iterate alone with the exact linear response of the rest, and one substitution completes the solution.
 
 | | Passes over the grid | Solver's CPU, s |
