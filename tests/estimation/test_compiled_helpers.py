@@ -4,11 +4,9 @@ import ast
 import sys
 from pathlib import Path
 
-import numpy as np
-
 import gridtwin
 from gridtwin.estimation.warmup import warm_up_kernels
-from tests.estimation.timeline import FEEDER_ID, LOADS, SPUR_ID, Timeline, create_ring_system
+from tests.estimation.timeline import LOADS, Timeline, create_ring_system, run_faults
 
 HELPER_DECORATORS = {"compile_helper", "compile_inline", "compile_allocating_helper"}
 
@@ -20,27 +18,6 @@ def list_helpers():
         for node in ast.parse(path.read_text()).body
         if isinstance(node, ast.FunctionDef) and HELPER_DECORATORS & set(map(ast.unparse, node.decorator_list))
     }
-
-
-def run_faults(timeline):
-    timeline.advance(2)
-    timeline.change_setting("tap", 2)
-    timeline.change_setting("capacitor", 1)
-    timeline.filters["p2"] = np.negative
-    timeline.scan_sensors()
-    timeline.freeze_sensors("cb11from", "cb11to")
-    timeline.switch_branch(SPUR_ID, False)
-    timeline.advance(2)
-    timeline.switch_branch(FEEDER_ID, False)
-    timeline.change_setting("generator", 0)
-    timeline.silent_gateways = {"g5"}
-    timeline.scan_sensors()
-    timeline.move_areas()
-    timeline.advance(6)
-    timeline.silent_gateways = set()
-    timeline.switch_branch(FEEDER_ID, True)
-    timeline.scan_sensors()
-    timeline.estimate_past(timeline.samples[-1], timeline.samples[-2])
 
 
 def test_python_calls_no_helper_in_attempts_searches_and_checkpoints():
@@ -56,5 +33,5 @@ def test_python_calls_no_helper_in_attempts_searches_and_checkpoints():
     finally:
         sys.setprofile(profiler)
     assert {"compute_probe", "has_dropped"} <= {name for _, name in helpers}
-    assert {"is_tap_critical", "encode_checkpoint", "advance_search"} <= {name for _, name in called}
+    assert {"test_taps", "encode_checkpoint", "advance_search"} <= {name for _, name in called}
     assert not helpers & called

@@ -7,7 +7,7 @@ from gridtwin.estimation.boundary.blocks import BoundaryBlock
 from gridtwin.estimation.boundary.fronts import Front, eliminate_front, solve_front
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.network.layout import SIDE_COUNT
-from gridtwin.estimation.solver.products import compute_covariance_product
+from gridtwin.estimation.solver.sparse import multiply_covariance
 from tests.estimation.support import create_case, create_system
 
 
@@ -17,6 +17,12 @@ def create_block(rows, readings):
     block.information[:size] = rows.T @ readings
     block.information[block.side_length : -1], block.information[-1] = (rows.T @ rows)[np.triu_indices(size)], 1.0
     return block
+
+
+def compute_covariance_product(structure, factors):
+    product = np.zeros(len(factors))
+    multiply_covariance(structure, factors, product)
+    return product
 
 
 def unpack_matrix(packed, size):

@@ -318,3 +318,24 @@ class Timeline:
 
     def list_rejected_sensors(self, state):
         return self.sensor_ids[state.rejections["sensor_index"]].tolist()
+
+
+def run_faults(timeline):
+    timeline.advance(2)
+    timeline.change_setting("tap", 2)
+    timeline.change_setting("capacitor", 1)
+    timeline.filters["p2"] = np.negative
+    timeline.scan_sensors()
+    timeline.freeze_sensors("cb11from", "cb11to")
+    timeline.switch_branch(SPUR_ID, False)
+    timeline.advance(2)
+    timeline.switch_branch(FEEDER_ID, False)
+    timeline.change_setting("generator", 0)
+    timeline.silent_gateways = {"g5"}
+    timeline.scan_sensors()
+    timeline.move_areas()
+    timeline.advance(6)
+    timeline.silent_gateways = set()
+    timeline.switch_branch(FEEDER_ID, True)
+    timeline.scan_sensors()
+    timeline.estimate_past(timeline.samples[-1], timeline.samples[-2])

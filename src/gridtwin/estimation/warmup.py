@@ -9,17 +9,20 @@ from typing import Any
 import numpy as np
 
 from gridtwin.estimation.area import Area
-from gridtwin.estimation.compilation import is_stage, record_signatures
+from gridtwin.estimation.compilation import is_stage, load_kernel, record_signatures
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.explanations import residuals
 from gridtwin.estimation.explanations.warmup import load_search_kernels
 from gridtwin.estimation.idleness import is_frame_empty
 from gridtwin.estimation.local import estimate_frames
+from gridtwin.estimation.measurements.settings import ReportedSettings, load_reports, remove_untrusted_reports
 from gridtwin.estimation.network import islands
 from gridtwin.estimation.network.corrections import list_corrected_ties
 from gridtwin.estimation.network.layout import TIE_END_DTYPE
 from gridtwin.estimation.publication import deadbands, discounts, relaxation
-from gridtwin.estimation.solver import convergence, critical, products, roots
+from gridtwin.estimation.publication.generators import label_generators, list_monitored_units
+from gridtwin.estimation.publication.settings import label_reports, record_conflicts
+from gridtwin.estimation.solver import convergence, critical, roots, sparse, taps
 from gridtwin.model.frame import BREAKER_EVIDENCE_DTYPE, EXCLUDED_DTYPE, QUANTITY_DTYPE, Frame
 from gridtwin.model.grid import Branches, Buses, Generators, Grid, Substations
 from gridtwin.model.sensors import SensorKind, Sensors
@@ -53,8 +56,8 @@ def _create_system() -> System:
     )
 
 
-def _call_fault_kernels(area: Area) -> None:
-    """Call, after a clean attempt, the kernels that only faulty readings need."""
+def _call_fault_kernels(system: System, area: Area, frame: Frame) -> None:
+    """Call, after a clean attempt, the kernels that only faulty readings and settings need."""
     tables, context, structure = area.tables, area.context, area.solver.structure
     tie_table, errors, state = (
         np.zeros(2, TIE_END_DTYPE),
@@ -76,13 +79,20 @@ def _call_fault_kernels(area: Area) -> None:
     list_corrected_ties(tables, 0)
     critical.add_critical_errors(tables, structure, errors)
     critical.mark_dependent_rows(tables, structure, errors)
-    products.compute_covariance_product(structure, errors)
+    sparse.multiply_covariance(structure, errors, errors.copy())
+    rows, no_taps, settings = state.settings, np.zeros(0, taps.TAP_DTYPE), ReportedSettings(system, 0)
+    load_kernel(taps.find_critical_taps, tables, structure, no_taps)
+    load_kernel(load_reports, settings, frame.quantities, frame.excluded, frame.gateway_age_us, True)
+    load_kernel(remove_untrusted_reports, settings)
+    load_kernel(label_reports, rows, settings.is_fresh, no_taps, np.zeros(0, np.int32), state.buses, rows)
+    load_kernel(record_conflicts, rows, np.zeros(0, np.int64), 0)
+    units = list_monitored_units(system.grid, rows, np.zeros(0, np.int32), 0)
+    load_kernel(label_generators, units, tables.buses, state.buses, state.energized, rows)
     roots.find_unstable_bus(tables, structure)
     roots.mark_low_buses(tables, np.zeros(1, np.bool_))
     convergence.drop_diverging_rows(tables, 1.0)
     convergence.mark_unexplained_buses(tables, context.scores, 1.0)
     area.create_checkpoint()
-    frame = area.normalize_frame(None)
     is_frame_empty(frame.quantities, frame.breakers, frame.gateway_age_us, state.breakers)
 
 
@@ -96,7 +106,7 @@ def call_kernels() -> None:
     estimate_frames(system, [frame, frame], 1, estimator, is_live=True)
     evidence = {index: estimator.get_area(index).collect_evidence() for index in range(2)}
     load_search_kernels(system, evidence, estimator.get_area(0).tables)
-    _call_fault_kernels(estimator.get_area(0))
+    _call_fault_kernels(system, estimator.get_area(0), frame)
 
 
 @cache

@@ -1,11 +1,14 @@
 """An area's reported tap positions, shunt steps and generator statuses, and the parameters that follow from them."""
 
-from dataclasses import replace
+import math
 from typing import NamedTuple
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, RecordArray
+from gridtwin.arrays import BoolArray, ByteArray, ComplexArray, FloatArray, IndexArray, Int64Array, RecordArray
+from gridtwin.estimation.compilation import (
+    compile_allocating,
+)
 from gridtwin.estimation.measurements.expiry import MAX_LIVE_SILENCE_US
 from gridtwin.estimation.network.layout import Tables
 from gridtwin.model.frame import Frame
@@ -20,11 +23,13 @@ from gridtwin.model.settings import (
 )
 from gridtwin.model.state import SettingKind
 from gridtwin.model.system import System
-from gridtwin.model.tables import find_rows, select_rows
+from gridtwin.model.tables import select_rows
 from gridtwin.model.validation import find_element_buses
+from gridtwin.structs import Struct, define_struct
 
 MAX_ROUNDING_ERROR = 0.25
 """A reading that is further from an integer, such as that of a tap changer in motion, gives no position."""
+_GENERATOR_STATUS = int(SettingKind.GENERATOR_STATUS)
 
 
 class NominalParameters(NamedTuple):
@@ -36,20 +41,36 @@ class NominalParameters(NamedTuple):
     shunt_admittance_pu: ComplexArray
 
 
-class ReportedSettings:
+@define_struct
+class ReportedSettings(Struct):
     """The settings of one area that have a sensor.
 
     The last usable report gives the nominal parameters. Once it is unusable, they are only a point of linearization.
     """
 
+    rows: RecordArray
+    """SETTING_DTYPE. Only `reported_value` changes."""
+    is_fresh: BoolArray
+    """Where the latest frame has a reading of a position that exists, from a trusted gateway."""
+    sensors: Int64Array
+    sensor_setting: Int64Array
+    """For each of `sensors`, its index in `rows`."""
+    _sensor_gateway: Int64Array
+    _may_be_fused: BoolArray
+    _is_current: BoolArray
+    _is_distrusted: BoolArray
+    _sensor_counts: ByteArray
+    _position_start: Int64Array
+    _all_positions: FloatArray
+    _applied: FloatArray
+    _is_changed: BoolArray
+
     def __init__(self, system: System, area: int) -> None:
         self._grid = grid = system.grid
         stop = int(system.partition.quantity_start[area + 1])
         self.quantity_rows = np.arange(stop - count_setting_quantities(system, area), stop, dtype=np.int32)
-        self.rows: RecordArray = create_unknown_settings(system, self.quantity_rows)
-        """SETTING_DTYPE. Only `reported_value` changes."""
-        self.is_fresh: BoolArray = np.zeros(len(self.rows), np.bool_)
-        """Where the latest frame has a reading of a position that exists, from a trusted gateway."""
+        self.rows = create_unknown_settings(system, self.quantity_rows)
+        self.is_fresh = np.zeros(len(self.rows), np.bool_)
         self.table_rows = [self._list_table_rows(*row) for row in self.rows[["kind", "element_index"]].tolist()]
         """For each setting, its rows in `grid.taps` or `grid.shunt_steps`."""
         tables = {SettingKind.TAP_POSITION: grid.taps.position, SettingKind.SHUNT_STEP: grid.shunt_steps.step}
@@ -57,7 +78,9 @@ class ReportedSettings:
             tables[kind][rows] if kind in tables else np.arange(2)
             for kind, rows in zip(self.rows["kind"].tolist(), self.table_rows, strict=True)
         ]
-        self._applied: FloatArray = np.full(len(self.rows), np.nan)
+        self._position_start = np.cumsum([0, *map(len, self.positions)], dtype=np.int64)
+        self._all_positions = np.concatenate([np.zeros(0), *self.positions])
+        self._applied, self._is_changed = np.full(len(self.rows), np.nan), np.zeros(len(self.rows), np.bool_)
         partition, elements = system.partition, self.rows["element_index"]
         self.bus_index = find_element_buses(grid, SETTING_ELEMENT_TYPES[self.rows["kind"]], elements)
         self._local_index = np.where(
@@ -67,12 +90,11 @@ class ReportedSettings:
         )
         gateways = partition.gateway_start[area : area + 2]
         sensors = slice(*system.gateway_sensor_start[gateways])
-        self.sensors = sensors.start + np.flatnonzero(np.isin(system.sensors.kind[sensors], SETTING_KINDS))
-        self.sensor_setting = system.sensor_target_index[self.sensors] - (stop - len(self.rows))
-        """For each of `sensors`, its index in `rows`."""
-        self._sensor_gateway = system.sensors.gateway_index[self.sensors] - gateways[0]
-        self._is_current: BoolArray = np.zeros(gateways[1] - gateways[0], np.bool_)
-        self._may_be_fused: BoolArray = np.zeros(len(self.sensors), np.bool_)
+        self.sensors = int(sensors.start) + np.flatnonzero(np.isin(system.sensors.kind[sensors], SETTING_KINDS))
+        self.sensor_setting = system.sensor_target_index[self.sensors].astype(np.int64) - (stop - len(self.rows))
+        self._sensor_gateway = system.sensors.gateway_index[self.sensors].astype(np.int64) - gateways[0]
+        self._is_current = np.zeros(gateways[1] - gateways[0], np.bool_)
+        self._may_be_fused = np.zeros(len(self.sensors), np.bool_)
         self._sensor_counts = np.zeros(len(self.rows), np.uint8)
         self.reset()
 
@@ -93,30 +115,10 @@ class ReportedSettings:
         """Return `frame` without the settings' quantities, and the parameters that have changed, if any."""
         if len(self.rows) == 0:
             return frame, None
-        quantities, reported = frame.quantities[-len(self.rows) :], self.rows["reported_value"]
-        position, self._sensor_counts = np.rint(quantities["value"]), quantities["sensor_count"]
-        self._is_current = frame.gateway_age_us <= (MAX_LIVE_SILENCE_US if is_live else MAX_READING_AGE_US)
-        self._may_be_fused = (frame.gateway_age_us <= MAX_READING_AGE_US)[self._sensor_gateway]
-        if len(frame.excluded):
-            self._may_be_fused &= ~find_rows(frame.excluded["sensor_index"], self.sensors)[1]
-        self.is_fresh = (np.abs(quantities["value"] - position) <= MAX_ROUNDING_ERROR) & self._find_trusted_reports()
-        for index in np.flatnonzero(self.is_fresh & (position != reported)):
-            self.is_fresh[index] = position[index] in self.positions[index]
-        reported[self.is_fresh] = position[self.is_fresh]
-        is_changed = (reported != self._applied) & ~np.isnan(reported)
-        self._applied[:] = reported
-        is_changed &= self.rows["kind"] != SettingKind.GENERATOR_STATUS
-        parameters = self._compute_parameters(is_changed) if is_changed.any() else None
-        return replace(frame, quantities=frame.quantities[: -len(self.rows)]), parameters
-
-    def _find_trusted_reports(self) -> BoolArray:
-        """Return the settings whose fused reading includes one from a gateway that is neither silent nor distrusted."""
-        is_trusted = (self._is_current & ~self._is_distrusted)[self._sensor_gateway]
-        trusted_counts, other_counts = (
-            np.bincount(self.sensor_setting, self._may_be_fused & is_counted, len(self.rows))
-            for is_counted in (is_trusted, ~is_trusted)
-        )
-        return np.asarray((trusted_counts > 0) & (self._sensor_counts > other_counts))
+        count = len(frame.quantities) - len(self.rows)
+        is_changed = load_reports(self, frame.quantities[count:], frame.excluded, frame.gateway_age_us, is_live)
+        parameters = self._compute_parameters(self._is_changed) if is_changed else None
+        return Frame(frame.quantities[:count], frame.breakers, frame.excluded, frame.gateway_age_us), parameters
 
     def mark_unknown_settings(self, tables: Tables, has_failed: BoolArray, distrusted_gateways: list[int]) -> bool:
         """Flag the taps and shunts without a usable report in `tables`. Return whether that has changed any flag.
@@ -125,10 +127,11 @@ class ReportedSettings:
         """
         if len(self.rows) == 0:
             return False
-        self._is_distrusted = has_failed.copy()
-        self._is_distrusted[[item for item in distrusted_gateways if 0 <= item < len(has_failed)]] = True
-        if self._is_distrusted.any():
-            self.is_fresh &= self._find_trusted_reports()
+        self._is_distrusted[:] = has_failed
+        for gateway in distrusted_gateways:
+            if 0 <= gateway < len(has_failed):
+                self._is_distrusted[gateway] = True
+        remove_untrusted_reports(self)
         if self._marked == self.is_fresh.tobytes():
             return False
         self._marked, is_changed = self.is_fresh.tobytes(), False
@@ -162,3 +165,56 @@ class ReportedSettings:
         admittance = grid.buses.shunt_conductance_pu[bus_index] + 1j * grid.buses.shunt_susceptance_pu[bus_index]
         np.add.at(admittance, position, compute_shunt_changes(grid.shunt_steps, rows))
         return NominalParameters(taps.branch_index, branches, bus_index, admittance)
+
+
+@compile_allocating
+def remove_untrusted_reports(settings: ReportedSettings) -> None:
+    """A setting stays fresh if its fused reading includes one from a gateway that is neither silent nor distrusted."""
+    counts = np.zeros((len(settings.rows), 2), np.int64)
+    for sensor, gateway in enumerate(settings._sensor_gateway):
+        is_trusted = settings._is_current[gateway] and not settings._is_distrusted[gateway]
+        counts[settings.sensor_setting[sensor], int(is_trusted)] += settings._may_be_fused[sensor]
+    for index in range(len(counts)):
+        settings.is_fresh[index] &= counts[index, 1] > 0 and settings._sensor_counts[index] > counts[index, 0]
+
+
+@compile_allocating
+def load_reports(
+    settings: ReportedSettings,
+    quantities: RecordArray,
+    excluded: RecordArray,
+    gateway_age_us: IndexArray,
+    is_live: bool,
+) -> bool:
+    """Return whether the parameters of a tap or a shunt have changed. `quantities` are those of the settings."""
+    for gateway in range(len(gateway_age_us)):
+        settings._is_current[gateway] = gateway_age_us[gateway] <= (
+            MAX_LIVE_SILENCE_US if is_live else MAX_READING_AGE_US
+        )
+    cursor, has_changed = 0, False
+    for index, sensor in enumerate(settings.sensors):
+        while cursor < len(excluded) and excluded[cursor].sensor_index < sensor:
+            cursor += 1
+        is_excluded = cursor < len(excluded) and excluded[cursor].sensor_index == sensor
+        settings._may_be_fused[index] = (
+            gateway_age_us[settings._sensor_gateway[index]] <= MAX_READING_AGE_US and not is_excluded
+        )
+    for index in range(len(quantities)):
+        settings._sensor_counts[index] = quantities[index].sensor_count
+        settings.is_fresh[index] = abs(quantities[index].value - np.rint(quantities[index].value)) <= MAX_ROUNDING_ERROR
+    remove_untrusted_reports(settings)
+    for index in range(len(quantities)):
+        row, position = settings.rows[index], np.rint(quantities[index].value)
+        if settings.is_fresh[index] and position != row.reported_value:
+            settings.is_fresh[index] = (
+                position
+                in settings._all_positions[settings._position_start[index] : settings._position_start[index + 1]]
+            )
+        row.reported_value = position if settings.is_fresh[index] else row.reported_value
+        is_changed = row.reported_value != settings._applied[index] and not math.isnan(row.reported_value)
+        settings._applied[index], settings._is_changed[index] = (
+            row.reported_value,
+            is_changed and row.kind != _GENERATOR_STATUS,
+        )
+        has_changed |= settings._is_changed[index]
+    return has_changed

@@ -4,12 +4,13 @@ from dataclasses import replace
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, FloatArray, RecordArray
+from gridtwin.arrays import BoolArray, FloatArray, IndexArray, Int64Array, RecordArray
+from gridtwin.estimation.compilation import compile_entry
 from gridtwin.estimation.measurements.settings import ReportedSettings
 from gridtwin.estimation.network.layout import Structure, Tables
-from gridtwin.estimation.solver.taps import is_tap_critical
+from gridtwin.estimation.publication.generators import label_generators, list_monitored_units
+from gridtwin.estimation.solver.taps import TAP_DTYPE, find_critical_taps
 from gridtwin.model.frame import RejectionReason
-from gridtwin.model.generation import OUTPUT_SIGMAS, POWER_RESOLUTION_PU, estimate_generation, sum_scheduled_generation
 from gridtwin.model.sensors import ElementType
 from gridtwin.model.settings import SETTING_ELEMENT_TYPES, compute_shunt_changes
 from gridtwin.model.state import (
@@ -29,6 +30,45 @@ POSITION_SIGMAS = 4.0
 TAP_TEST_INTERVAL_US = 1_000_000
 """Between tests of whether an area's taps are critical, each of which takes a solve."""
 NO_PARAMETERS = np.zeros(0, SETTING_DTYPE)
+_OBSERVED, _MEASURED, _NO_EVIDENCE = int(Label.OBSERVED), int(Reason.MEASURED), int(Reason.NO_EVIDENCE)
+_CONFLICT, _CRITICAL = int(ValueFlag.CONFLICT), int(ValueFlag.CRITICAL)
+
+
+@compile_entry
+def label_reports(
+    reported: RecordArray,
+    is_fresh: BoolArray,
+    taps: RecordArray,
+    loaded_buses: IndexArray,
+    cells: RecordArray,
+    rows: RecordArray,
+) -> bool:
+    """Set `rows` to what is `reported`, and return whether all of that is fresh.
+
+    `loaded_buses` has the bus of each shunt that is beside an injection, and otherwise -1. `cells` is `State.buses`.
+    """
+    are_all_fresh = True
+    for index in range(len(rows)):
+        rows[index] = reported[index]
+        row, are_all_fresh = rows[index], are_all_fresh and is_fresh[index]
+        row.reason = _MEASURED if is_fresh[index] else _NO_EVIDENCE
+        if is_fresh[index]:
+            row.value, row.sigma, row.label = row.reported_value, 0.0, _OBSERVED
+            # At a bus with an injection, only a Q sensor can tell that injection from a shunt.
+            row.flags = _CRITICAL * (loaded_buses[index] >= 0 and cells[loaded_buses[index], 3].label != _OBSERVED)
+    for tap in taps:
+        rows[tap.setting].flags = _CRITICAL * (tap.is_critical and is_fresh[tap.setting])
+    return are_all_fresh
+
+
+@compile_entry
+def record_conflicts(rows: RecordArray, since_us: Int64Array, as_of_us: int) -> bool:
+    """Update since when each of `rows` has been in conflict, and return whether any is."""
+    has_conflict = False
+    for index in range(len(rows)):
+        since_us[index] = (since_us[index] or as_of_us) if rows[index].flags & _CONFLICT else 0
+        has_conflict |= rows[index].flags & _CONFLICT != 0
+    return has_conflict
 
 
 class SettingLabeller:
@@ -38,34 +78,26 @@ class SettingLabeller:
         self._first_bus = int(system.partition.bus_start[area])
         rows = reports.rows
         self._conflict_since_us = np.zeros(len(rows), np.int64)
-        self._taps = np.flatnonzero(rows["kind"] == SettingKind.TAP_POSITION.value)
-        self._tap_branches = (rows["element_index"][self._taps] - system.partition.branch_start[area]).tolist()
-        columns = system.grid.taps.shift_deg, system.grid.taps.ratio
-        self._is_adjustable = [
-            np.ptp([item[reports.table_rows[tap]] for item in columns], axis=1) > 0 for tap in self._taps
-        ]
-        self._is_tap_critical, self._tap_test_period = np.zeros(len(self._taps), np.bool_), -1
-        if len(rows) == 0:
-            return
         self._bus_index, self._sensors, self._sensor_setting = (
             reports.bus_index,
             reports.sensors,
             reports.sensor_setting,
         )
-        is_loaded = ~system.grid.buses.is_zero_injection[self._bus_index]
-        self._loaded_shunts = np.flatnonzero((rows["kind"] == SettingKind.SHUNT_STEP.value) & is_loaded)
-        generators = system.grid.generators
-        self._statuses = np.flatnonzero(rows["kind"] == SettingKind.GENERATOR_STATUS.value)
-        self._generator_buses, self._status_bus = np.unique(self._bus_index[self._statuses], return_inverse=True)
-        self._scheduled_mw = sum_scheduled_generation(system.grid)[self._generator_buses]
-        load_p_mw = system.grid.buses.load_p_mw[self._generator_buses]
-        self._has_load = (load_p_mw != 0) | (system.grid.buses.load_q_mvar[self._generator_buses] != 0)
-        self._has_negative_load = load_p_mw < 0
-        monitored = rows["element_index"][self._statuses]
-        self._min_p_mw = generators.min_p_mw[monitored]
-        self._max_p_mw = np.maximum(generators.max_p_mw, generators.p_mw)[monitored].clip(0, 1e9)
-        has_other = np.isin(self._generator_buses, np.delete(generators.bus_index, monitored))
-        self._has_unmonitored_source = has_other[self._status_bus]
+        taps = np.flatnonzero(rows["kind"] == SettingKind.TAP_POSITION.value)
+        self._taps, self._tap_test_period = np.zeros(len(taps), TAP_DTYPE), -1
+        self._taps["setting"], self._taps["branch"] = (
+            taps,
+            rows["element_index"][taps] - system.partition.branch_start[area],
+        )
+        for name, column in (("changes_shift", system.grid.taps.shift_deg), ("changes_ratio", system.grid.taps.ratio)):
+            self._taps[name] = [np.ptp(column[reports.table_rows[tap]]) > 0 for tap in taps]
+        is_loaded = (rows["kind"] == SettingKind.SHUNT_STEP.value) & ~system.grid.buses.is_zero_injection[
+            self._bus_index
+        ]
+        self._loaded_buses = np.where(is_loaded, self._bus_index - self._first_bus, -1).astype(np.int32)
+        self._units = list_monitored_units(system.grid, rows, self._bus_index, self._first_bus)
+        self._parameters, self._sorted_parameters, self._suspects = NO_PARAMETERS, NO_PARAMETERS, list[int]()
+        """The latest estimated parameters, which change only with a conclusion, and what follows from them."""
 
     def test_taps(self, tables: Tables, structure: Structure, as_of_us: int, is_live: bool) -> None:
         """Call this after a solve. A live attempt keeps the results of the same TAP_TEST_INTERVAL_US."""
@@ -73,10 +105,7 @@ class SettingLabeller:
             return
         period = as_of_us // TAP_TEST_INTERVAL_US if is_live else -1
         if not is_live or period != self._tap_test_period:
-            self._is_tap_critical[:] = [
-                is_tap_critical(tables, structure, *tap)
-                for tap in zip(self._tap_branches, self._is_adjustable, strict=True)
-            ]
+            find_critical_taps(tables, structure, self._taps)
         self._tap_test_period = period
 
     def add_settings(self, state: State, as_of_us: int, parameters: RecordArray = NO_PARAMETERS) -> State:
@@ -86,36 +115,24 @@ class SettingLabeller:
         not every plausible explanation needs is UNKNOWN.
         """
         reports = self._reports
+        if parameters is not self._parameters:
+            self._parameters, self._sorted_parameters = parameters, _sort_settings(parameters)
+            self._suspects = self._find_suspects(parameters) if len(reports.rows) else []
+        parameters = self._sorted_parameters
         if len(reports.rows) == 0:
-            return replace(state, settings=_sort_settings(parameters)) if len(parameters) else state
-        rows = concatenate_records([reports.rows])
-        rows["reason"] = Reason.NO_EVIDENCE.value
-        _set_values(rows, reports.is_fresh, rows["reported_value"], Label.OBSERVED, Reason.MEASURED)
-        rows["flags"][self._taps] = ValueFlag.CRITICAL.value * (self._is_tap_critical & reports.is_fresh[self._taps])
-        if len(self._loaded_shunts):
-            # At a bus with an injection, only a Q sensor can tell that injection from a shunt.
-            is_unchecked = (
-                state.buses["label"][self._bus_index[self._loaded_shunts] - self._first_bus, 3] != Label.OBSERVED.value
-            )
-            rows["flags"][self._loaded_shunts] = ValueFlag.CRITICAL.value * (
-                is_unchecked & reports.is_fresh[self._loaded_shunts]
-            )
-        for index in self._find_suspects(parameters):
-            self._test_position(rows, index, parameters)
-        if len(self._statuses):
-            statuses = rows.take(self._statuses)
-            self._test_generators(statuses, state)
-            rows.put(self._statuses, statuses)
-
-        is_conflict = rows["flags"] & ValueFlag.CONFLICT.value != 0
-        since_us = self._conflict_since_us
-        since_us[:] = np.where(since_us == 0, as_of_us, since_us) * is_conflict
-        rejections = self._add_rejections(state.rejections, is_conflict) if is_conflict.any() else state.rejections
-        if not reports.is_fresh.all():
-            parameters = self._add_free_shunts(parameters, state)
-        if len(parameters):
-            rows = concatenate_records([rows, _sort_settings(parameters)])
-        return replace(state, settings=rows, rejections=rejections)
+            return replace(state, settings=concatenate_records([parameters])) if len(parameters) else state
+        rows = np.zeros(len(reports.rows), SETTING_DTYPE)
+        are_all_fresh = label_reports(reports.rows, reports.is_fresh, self._taps, self._loaded_buses, state.buses, rows)
+        for index in self._suspects:
+            self._test_position(rows, index, self._parameters)
+        label_generators(self._units, self._buses, state.buses, state.energized, rows)
+        rejections = state.rejections
+        if record_conflicts(rows, self._conflict_since_us, as_of_us):
+            rejections = self._add_rejections(rejections, rows["flags"] & _CONFLICT != 0)
+        if not are_all_fresh:
+            parameters = _sort_settings(self._add_free_shunts(parameters, state))
+        rows = concatenate_records([rows, parameters]) if len(parameters) else rows
+        return State(state.buses, state.energized, state.branches, state.breakers, rejections, rows)
 
     def _add_free_shunts(self, parameters: RecordArray, state: State) -> RecordArray:
         """List as unknown each shunt that keeps the published reactive injection of its bus from balancing."""
@@ -181,48 +198,6 @@ class SettingLabeller:
         elif is_fresh:
             _set_values(row, is_selected, np.nan, Label.UNKNOWN, Reason.CONTRADICTED)
         row["flags"] = ValueFlag.CONFLICT.value * (is_certain and is_alone and is_fresh)
-
-    def _test_generators(self, rows: RecordArray, state: State) -> None:
-        """Compare the statuses with each bus's generation, which the limits of the units that are online bound."""
-        bus, local_buses = self._status_bus, self._generator_buses - self._first_bus
-        generation = estimate_generation(
-            self._grid, self._generator_buses, state.buses.take(local_buses, axis=0), self._scheduled_mw
-        )
-        p_mw, tolerance_mw, is_idle = (column[bus] for column in generation)
-        energized = state.energized.take(local_buses[bus])
-        is_dead = (energized["label"] != Label.UNKNOWN.value) & (energized["value"] == 0)
-        is_online, is_offline = rows["value"] == 1, rows["value"] == 0
-
-        def sum_by_bus(values: FloatArray | BoolArray) -> FloatArray:
-            return np.asarray(np.bincount(bus, values)[bus], np.float64)
-
-        is_alone = (sum_by_bus(np.ones(len(bus))) == 1) & ~self._has_unmonitored_source
-        # A schedule determines nothing. Beside a load, the injection is only a lower bound of the generation.
-        is_exact, cells = ~self._has_load[bus], state.buses[local_buses[bus], 2]
-        margin_mw = 2 * (OUTPUT_SIGMAS * cells["sigma"] + POWER_RESOLUTION_PU * self._grid.base_mva)
-        min_p_mw = np.where(self._has_negative_load[bus], -np.inf, cells["value"] - margin_mw)
-        is_pumping = is_exact & (self._min_p_mw < 0) & (p_mw < -margin_mw)
-        has_output = is_alone & ((min_p_mw > 0) | is_pumping) & ~is_dead
-        # A unit without a minimum output may be online at 0 MW, so an idle bus only puts its report in doubt.
-        # So may any unit in an island, whose load sets its output.
-        # `had_slack` also counts the paths over undecided breakers, and `has_reference` does not.
-        is_connected = (self._buses["had_slack"][local_buses] & self._buses["has_reference"][local_buses])[bus]
-        has_minimum = (self._min_p_mw > 2 * tolerance_mw) & is_connected
-        is_stopped = is_dead | (is_exact & is_idle & has_minimum)
-        is_too_low = is_exact & (p_mw + margin_mw < sum_by_bus(np.where(is_online, self._min_p_mw, 0)) / 2)
-        is_too_high = min_p_mw > 1.5 * sum_by_bus(self._max_p_mw * ~is_offline)
-        is_doubted = (is_online & is_idle) | (is_online & is_too_low & ~is_alone & ~self._has_unmonitored_source)
-        is_doubted |= is_offline & is_too_high & ~self._has_unmonitored_source
-        _set_values(rows, is_doubted, np.nan, Label.UNKNOWN, Reason.CONTRADICTED)
-        # Generation that the model nets with the load can make a bus export, so that only puts a report in doubt.
-        is_running = has_output & is_exact
-        _set_values(rows, is_running & ~is_online, 1, Label.INFERRED, Reason.INFERRED_FROM_FLOWS)
-        _set_values(rows, is_stopped & ~is_offline, 0, Label.INFERRED, Reason.INFERRED_FROM_FLOWS)
-        # The unit's own breaker may well be closed on a de-energized bus.
-        is_conflict = (is_running & is_offline) | (is_stopped & is_online & ~is_dead)
-        is_unchecked = np.isnan(p_mw) | np.where(is_exact, is_online & (np.abs(p_mw) <= tolerance_mw), ~has_output)
-        is_unchecked &= rows["label"] == Label.OBSERVED.value
-        rows["flags"] = ValueFlag.CONFLICT.value * is_conflict + ValueFlag.CRITICAL.value * is_unchecked
 
     def _add_rejections(self, rejections: RecordArray, is_conflict: BoolArray) -> RecordArray:
         is_new = is_conflict[self._sensor_setting] & ~np.isin(self._sensors, rejections["sensor_index"])
