@@ -7,7 +7,7 @@ from gridtwin.estimation.estimator import Estimator
 from gridtwin.model.sensors import Position, SensorKind
 from gridtwin.model.state import Label
 from tests.estimation.support import POWER_KINDS, create_case, create_system, find_meshed_branches
-from tests.estimation.timeline import create_chain_system
+from tests.estimation.timeline import Timeline, create_chain_system
 
 INTERVAL_US = 600_000
 
@@ -53,3 +53,13 @@ def test_a_fused_flow_has_its_newest_age_only_if_no_fused_reading_can_be_zero(fl
     (breaker,) = case.estimate(is_live=True).breakers
     assert (breaker["position"], breaker["label"]) == (Position.CLOSED, Label.INFERRED)
     assert breaker["evidence_age_us"] == (0 if is_dated_by_newest else 2_000_000)
+
+
+@pytest.mark.parametrize(("charging_pu", "idle_count"), [(0.02, 2), (0.3, 5)])
+def test_the_charging_of_lines_without_any_reading_shows_no_closed_breaker(charging_pu, idle_count):
+    points = [("voltage_pu", 1, "", 0.002), ("p_injection_mw", 1, "", 0.4), ("breaker", 1, "to", "")]
+    timeline = Timeline(create_chain_system([(10, 2)] + [(0, 0)] * idle_count, (0.005, 0.03, charging_pu), points))
+    timeline.silent_gateways = {"g2"}
+    timeline.switch_branch(1, False, sides=[1])
+    state = timeline.advance(2)
+    assert timeline.list_errors(timeline.time_s, state) == []

@@ -58,12 +58,31 @@ def resolve_positions(
 
 
 @compile_inline
-def _fits_flow(columns: tuple[FloatArray, ...], element: int, tolerance: float, expected: complex) -> bool:
+def _find_flow_limit(columns: tuple[FloatArray, ...], layout: RegionLayout, is_idle: BoolArray, branch: int) -> float:
+    """Return the squared sigmas by which the flow of `branch` must differ from a value to refute it.
+
+    The voltage prior keeps idle buses live, so their charging and shunts draw a flow that no reading shows. It is
+    proportional to V², so it has V / (2 sigma of V) sigmas. Without a meter, the limit is 1.5 times that.
+    """
+    weights, variances, point, limit = columns[0], columns[2], columns[4], _LIMIT
+    for end in (2 * branch, 2 * branch + 1):
+        bus = layout.end_bus[end]
+        if weights[2 * len(is_idle) + end, 1] > 0:
+            return _LIMIT
+        if is_idle[bus] and variances[bus, 1] > 0:
+            limit = max(limit, (0.75 * point[bus, 1]) ** 2 / variances[bus, 1])
+    return limit
+
+
+@compile_inline
+def _fits_flow(
+    columns: tuple[FloatArray, ...], element: int, tolerance: float, limit: float, expected: complex
+) -> bool:
     """Return whether the flow whose zero row is `element` may be `expected`, a line's charging or 0."""
     residuals, variances, is_fitting = columns[1], columns[2], True
     for part, power in enumerate((expected.real, expected.imag)):
         variance = variances[element, part] + tolerance**2 + (2 * parameters.POSITION_PARAMETER_SIGMA * power) ** 2
-        is_fitting &= (residuals[element, part] + power) ** 2 < _LIMIT * variance
+        is_fitting &= (residuals[element, part] + power) ** 2 < limit * variance
     return is_fitting
 
 
@@ -100,11 +119,12 @@ def list_possible_positions(
     for index, branch in enumerate(indices):
         shunt = (ends[2 * branch].from_shunt + ends[2 * branch].to_shunt).conjugate()
         possible, agreeing, is_read = ALL_HYPOTHESES & ~BOTH_CLOSED, ALL_HYPOTHESES, True
+        limit = _find_flow_limit(columns, layout, is_idle, branch)
         for side, closed_here in enumerate((FROM_CLOSED, TO_CLOSED)):
             end = 2 * branch + side
             bus, element = layout.end_bus[end], layout.zero_start + end
-            is_zero = _fits_flow(columns, element, tolerances[branch], 0j)
-            is_charging = _fits_flow(columns, element, tolerances[branch], shunt * point[bus, 1] ** 2)
+            is_zero = _fits_flow(columns, element, tolerances[branch], limit, 0j)
+            is_charging = _fits_flow(columns, element, tolerances[branch], limit, shunt * point[bus, 1] ** 2)
             possible &= ~closed_here * is_zero | closed_here * (is_charging or (is_zero and is_idle[bus]))
             is_read &= is_zero or weights[2 * len(is_idle) + end, 1] > 0
             if reports[branch, side] != UNREPORTED:
