@@ -133,15 +133,14 @@ def test_an_overdue_search_withholds_no_value_around_a_step_that_all_readings_sh
 
 
 def test_a_changed_report_does_not_restore_the_trust_in_a_restarted_gateway_before_the_next_search(monkeypatch):
-    timeline = Timeline(create_ring_system())
+    timeline = Timeline(create_ring_system(omitted=["p5from", "q5from"]))
     timeline.advance(1)
     for name, (bus, kind, *_) in list_points().items():
         if bus == 6:
             timeline.filters[name] = lambda _, kind=kind: Position.OPEN if kind == "breaker" else 0.0
-    for far_position in (Position.CLOSED, Position.BAD):
-        timeline.filters["cb5from"], timeline.due_times_s[:] = lambda _, value=far_position: value, 0.0
-        timeline.advance(0.1)
+    timeline.scan_sensors()
     monkeypatch.setattr(Estimator, "advance_deferred_search", lambda _: False)
+    timeline.filters["cb5from"], timeline.due_times_s[:] = lambda _: Position.BAD, 0.0
     for _ in range(5):
         assert timeline.advance(0.1).breakers["position"][timeline.find_breaker(5, 1)] != Position.OPEN
 
