@@ -4,7 +4,8 @@
     python -m benchmarks.replay.attempts run storm.frames --worker-count 8
 
 All workers share one core, and each has a virtual clock that only its own CPU time and the arrival of messages advance.
-So the critical path is that of workers on their own cores, with messages that take no time.
+So the critical path is that of workers on their own cores, with messages that take no time. A recording is a
+pickle, so run only your own, and record again after a change of the model's classes.
 """
 
 from gridtwin.runtime.process import configure_environment, retain_freed_memory
@@ -20,6 +21,7 @@ import pickle  # noqa: E402
 import pstats  # noqa: E402
 import sys  # noqa: E402
 import time  # noqa: E402
+from contextlib import nullcontext  # noqa: E402
 from dataclasses import fields  # noqa: E402
 from pathlib import Path  # noqa: E402
 
@@ -30,6 +32,7 @@ from xxhash import xxh3_64  # noqa: E402
 from benchmarks.replay import scenario  # noqa: E402
 from benchmarks.replay.workers import IDLE_STEPS_PER_MS  # noqa: E402
 from gridtwin.estimation.boundary.placement import assign_areas  # noqa: E402
+from gridtwin.estimation.compilation import interpret_stages  # noqa: E402
 from gridtwin.estimation.estimator import Estimator  # noqa: E402
 from gridtwin.model.state import concatenate_states  # noqa: E402
 
@@ -144,7 +147,8 @@ def replay_frames(options):
         search_s, previous_us = time.thread_time() - start_s, as_of_us
         if options.profile and as_of_us >= start_us:
             profile.enable()
-        states, checkpoints, exchanges = run_attempt(estimators, area_worker, as_of_us, frames)
+        with interpret_stages() if options.interpret else nullcontext():
+            states, checkpoints, exchanges = run_attempt(estimators, area_worker, as_of_us, frames)
         profile.disable()
         digests.append(" ".join(digest_attempt(states, checkpoints)))
         if len(digests) % 10 == 0:
@@ -185,6 +189,7 @@ def parse_options():
     parser.add_argument("--worker-count", type=int, default=8)
     parser.add_argument("--attempt-count", type=int)
     parser.add_argument("--profile", type=int, default=0, help="the number of functions to list")
+    parser.add_argument("--interpret", action="store_true", help="lets --profile list the kernels inside the stages")
     parser.add_argument("--digests", type=Path, help="a file for each attempt's digests of states and checkpoints")
     parser.add_argument("--save", type=Path, help="a .npy file for the values of every tenth attempt")
     parser.add_argument("--compare", type=Path, help="a file from --save")

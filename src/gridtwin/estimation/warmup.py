@@ -12,6 +12,7 @@ from gridtwin.estimation.area import Area
 from gridtwin.estimation.compilation import is_stage, load_kernel, record_signatures
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.explanations import residuals
+from gridtwin.estimation.explanations.screening import Screening
 from gridtwin.estimation.explanations.warmup import load_search_kernels
 from gridtwin.estimation.idleness import is_frame_empty
 from gridtwin.estimation.local import estimate_frames
@@ -93,6 +94,7 @@ def _call_fault_kernels(system: System, area: Area, frame: Frame) -> None:
     convergence.drop_diverging_rows(tables, 1.0)
     convergence.mark_unexplained_buses(tables, context.scores, 1.0)
     area.create_checkpoint()
+    Screening(tables, lambda: structure).run(True)
     is_frame_empty(frame.quantities, frame.breakers, frame.gateway_age_us, state.breakers)
 
 
