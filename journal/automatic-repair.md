@@ -47,23 +47,42 @@ An etcd spare is a node that runs no server. Clients list its address, are refus
 It travels in the signed registry, which every node already polls, passes on, and keeps on its disk, and which survives the loss of the metadata store. A key in the store would have needed all of that again, and any host could have forged it.
 `nodes_revision` orders it against `cluster.toml`. At the same revision the file holds, so the edits by hand that 0.4.0 documents keep working.
 
-A rolling restart after each change would have needed no code in the roles. But it takes a minute or more for each host, and disconnects every client. Most code looked nodes up when it used them; eleven places had cached a list.
+A rolling restart after each change would have needed no code in the roles. But it takes a minute or more for each host, and disconnects every client. Most code looked nodes up when it used them; about a dozen places had cached a list.
 
 An added worker has no home areas until it first runs. Otherwise its share would fall to one neighbour for as long as the machine takes to install. Names of added nodes end with the revision, because the store's record of a drained log node must never meet a new node of that name.
 
 ## Results
 
-`python -m experiments.host_loss` runs nine machines as network namespaces, each from its own export, with TLS, default timeouts, 2 shards, 3 workers and 23 or 29 nodes on 4 shared cores. A lost machine sends no packet.
-20 gateways send about 3,000 readings a second, while clients subscribe, and ask for past states and what-ifs. Afterwards every acknowledged reading, and sampled versions and answers, are read back.
+`python -m experiments.host_loss` runs nine machines as network namespaces, each from its own export, with TLS, default timeouts, 2 shards and 23 to 31 nodes on 4 shared cores. A lost machine sends no packet.
+20 or 66 gateways send about 3,000 or 9,000 readings a second, while clients subscribe, and ask for past states and what-ifs. Afterwards every acknowledged reading, and sampled versions and answers, are read back.
+**No run had a violation;** each checked 0.3 to 1.8 million readings. Versions come every 200 ms.
 
-| Schedule | Three serving members everywhere after | Longest gap between complete versions (200 ms apart) | Violations |
+| Schedule | Three serving members everywhere after | Longest gap between complete versions |
+|---|---|---|
+| One of nine hosts is destroyed, with an etcd member | 66 s | 0.46 s |
+| One of three sites is destroyed (two runs) | 69 and 68 s | 0.63 and 0.49 s |
+| then a survivor loses power for 15 s (seven times, with the first row) | 5 to 8 s after its start | 0.42 to 0.62 s, but **20 s** once |
+| then the site returns empty, and the members move back | 62 and 37 s | **21** and 1.11 s |
+| A site is cut off and keeps running; it changed nothing | 71 s | 0.30 s |
+| then it is reconnected, and the members move back | 36 s | 1.42 s |
+| `add-host`, four times | | 0.37 to 0.64 s, but **25 s** once |
+| `remove-host` of two running hosts and a destroyed one | 8, 11 and 76 s for the command | 0.31 to 0.42 s |
+| then a power loss of all, whose first hosts still have their first export | healthy after 39 s | |
+
+An idle log spare takes 0.005 cores and 152 MiB, and an etcd spare 0.006 cores and 80 MiB.
+
+**The 20 s** were the only API node that the site had left. Shards and etcd had been repaired, and the roles without data had not. From four hosts on, `init` now creates three API nodes and three sequencers.
+
+**The 21 and 25 s** were etcd answering nobody while other work competed for the same four cores. My first guess was the moved member, and the second the shared disk; a first try with 16 busy processes showed nothing.
+With more it returned, and an idle spare's CPU rose from 0.008 to 0.04 cores or more. A slow etcd makes the relay of polls slow, so every node read the store itself, with hedges and new TLS handshakes, which kept it slow. Spares add to those nodes.
+A node now reads past a slow relay at most every 10 s, and otherwise asks a second relay.
+
+| Busy processes on the four cores, for 15 s and their start | 16 | 48 | 96 |
 |---|---|---|---|
-| A site is destroyed | 69 s | 0.63 s | 0 |
-| then its hosts return empty, and the members move back | 62 s | **21 s** | 0 of 501,943 readings missing |
-| A site is cut off, and keeps running | 71 s | 0.30 s; the site changed nothing | 0 |
-| then it is reconnected, and the members move back | 36 s | 1.42 s | 0 of 379,200 |
+| Longest gap before | 4.5 s (0.39 s in an earlier run) | 16.0 s | 29.7 s |
+| Longest gap after | 1.2 s | 1.7 s | 5.7 s |
 
-In the gap of 21 s, etcd answered nobody, and the gateways' own process noticed a pause too. It began 4 s after an etcd member had moved, on a machine that other work overloaded.
+That is one run each on a shared machine. The same overload kept a new cluster's etcd from answering for four minutes, twice. Nodes that wait for their first model or an empty disk's shard still read the store themselves, and that was not measured again.
 
 ## What remains
 

@@ -211,8 +211,8 @@ async def exchange_hosts(trial):
 
 async def starve_cores(trial):
     """Busy processes compete for the cores for 15 s."""
-    await asyncio.to_thread(trial.log_cpu)
-    for count in (4, 8, 16):
+    await asyncio.to_thread(trial.log_cpu, 10)
+    for count in (16, 48, 96):
         command = "timeout", "15", "sh", "-c", "while :; do :; done"
         hogs = [await asyncio.create_subprocess_exec(*command) for _ in range(count)]
         await asyncio.to_thread(trial.log_cpu, 14)

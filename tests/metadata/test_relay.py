@@ -110,3 +110,15 @@ async def test_concurrent_reads_are_combined_and_get_their_own_values(etcd, key_
     assert [entry and entry.value for entry in entries] == list(values.values())
     assert len(requests[0]["success"]) == min(key_count, MAX_BATCH_RANGE_COUNT)
     await store.store.close()
+
+
+async def test_slow_relays_do_not_make_every_poll_a_read_of_the_store(monkeypatch):
+    monkeypatch.setattr(relay, "HEDGE_DELAY_S", 0.01)
+    store, relays = SlowStore(), [FakeRelay(None), FakeRelay(None)]
+    client = RelayedStore(store, relays)
+    polls = [asyncio.create_task(client.get("key")) for _ in range(10)]
+    while store.read_count + sum(item.call_count for item in relays) < 2 * len(polls):
+        await asyncio.sleep(0.01)
+    assert (store.read_count, relays[1].call_count) == (1, 9)
+    for poll in polls:
+        poll.cancel()

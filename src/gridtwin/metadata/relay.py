@@ -19,6 +19,9 @@ from gridtwin.runtime.rpc import RpcClient, call_hedged
 ROUND_INTERVAL_S = 0.2
 HEDGE_DELAY_S = 0.3
 """After this long without the relay's answer, a client reads the store itself."""
+DIRECT_READ_INTERVAL_S = 10.0
+"""It does so at most this often, and otherwise asks a second relay. A slow store makes every relay slow, and the
+clients' own reads and handshakes would keep it slow (journal/automatic-repair.md)."""
 FALLBACK_DURATION_S = 30.0
 """A client then uses the next relay for this long. Each relay that is in use adds its rounds to the store's load."""
 
@@ -72,7 +75,7 @@ class RelayedStore:
         self._store = store
         self._relays = relays
         self._relay_index = 0
-        self._fallback_end_s = -math.inf
+        self._fallback_end_s = self._direct_read_due_s = -math.inf
         self._hedge_delay_s = min(HEDGE_DELAY_S * poll_factor, OPERATION_TIMEOUT_S / 2)
 
     async def get(self, key: str) -> Versioned | None:
@@ -90,16 +93,25 @@ class RelayedStore:
     async def _read(self, request: PollMetadata) -> dict[str, Versioned]:
         index = self._relay_index % len(self._relays) if time.monotonic() < self._fallback_end_s else 0
 
-        async def ask_relay() -> dict[str, Versioned]:
+        start_s = time.monotonic()
+
+        async def ask_relay(offset: int = 0) -> dict[str, Versioned]:
             try:
-                return await self._relays[index].call(request, dict[str, Versioned], OPERATION_TIMEOUT_S)
+                relay = self._relays[(index + offset) % len(self._relays)]
+                return await relay.call(request, dict[str, Versioned], OPERATION_TIMEOUT_S)
             except GridtwinError as error:  # Only the store can refuse a read.
                 raise UnavailableError(str(error)) from error
 
-        async def read_store() -> dict[str, Versioned]:
+        async def read_elsewhere() -> dict[str, Versioned]:
+            if (
+                now_s := time.monotonic()
+            ) - start_s > self._hedge_delay_s / 2:  # The relay is slow, and has not refused.
+                if now_s < self._direct_read_due_s:
+                    return await ask_relay(1)
+                self._direct_read_due_s = now_s + DIRECT_READ_INTERVAL_S
             return await _read_entries(self._store, request)
 
-        source_index, entries = await call_hedged([ask_relay, read_store], self._hedge_delay_s)
+        source_index, entries = await call_hedged([ask_relay, read_elsewhere], self._hedge_delay_s)
         if source_index > 0:
             self._relay_index = (index + 1) % len(self._relays)
             self._fallback_end_s = time.monotonic() + FALLBACK_DURATION_S
