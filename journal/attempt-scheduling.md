@@ -10,3 +10,88 @@ Both held their value because the sequencer could not see the cause end. A frame
 
 **Limit.** A step's neighbours flush up to 100 ms after it, and a flush takes a group commit, an fsync and a round trip to become visible. So no complete
 frame exists before 100 ms plus the slowest acknowledgement, and the wait for an as-of time can be zero.
+
+## The watermark
+
+Log nodes see every flush arrive, so each computes up to which event time its shard is complete (`telemetry/watermark.py`), from three numbers for each gateway:
+its newest reported time, that flush's delay, and its longest recent interval. Nothing else is remembered, so the lag is back with the first punctual flush.
+
+[The earlier note](as-of-lag.md) rejected waiting because nothing distinguishes the start of an outage from lateness. That is true of one gateway, but the *share* that is
+overdue does: a storm's outage takes 2% of the gateways, and a stalled disk, a lost writer or a stalled simulator process 10 to 100% of a shard's. So the wait is
+20 ms up to 5%, and grows to 0.7 s. That one rule replaced the extra lag's hold times, the discarding of mixed attempts, and a fixed lag of 600 ms after the loss of a machine.
+The 5% matter: the storm's outages begin at a power flow, so a wait in proportion to the whole share would have delayed 2% of the samples.
+
+On a cluster with independent steps, 1,293 of 1,314 frame sets of a worker lacked no flush at all.
+
+| Option | Why not |
+|---|---|
+| Only wait in the frame request, at a fixed lag | With a lasting delay of 400 ms, attempts would be 400 ms apart. The sequencer needs the watermark to keep them back to back. |
+| Only start when the polled watermark has passed | Costs a polling interval and two hops, and the replica that builds the frames may be behind the polled one. Both are used. |
+| Wait only for the gateways near the step | By calculation: a step's surroundings have about 100 gateways, whose last flush comes 1 ms before the grid's. And a step inside a gateway that has not flushed leaves no trace. |
+| Every replica pushes its watermark | Three times the messages, and three times the decoding for steps. Polling reuses the hedging of `ShardClient`, and is limited to 400 requests a second. |
+
+A new leader must not ask for a time that replicas have passed. Its predecessor's lag no longer implies that, so workers' heartbeats carry their as-of time.
+
+## Steps
+
+The replica that the leader polls compares each arriving reading with its sensor's previous one (`telemetry/steps.py`). A jump of 16 sigma counts if a redundant sensor
+has jumped to the same value, or there is none, and if the gateway has had fewer unconfirmed jumps lately. The step's time is that of the first reading with the new value.
+A threshold of 10 sigma was rejected on paper: in a burst of three times the noise, 2% of the differences exceed it.
+
+| Traffic, 12 s, one shard | Step times found exactly | False reports, a second | Cores |
+|---|---|---|---|
+| The storm at a shard's rate (4.6M readings/s) | 16 of 16 | 0 | 0.047 |
+| A tenth of the grid, independent steps | 72 of 73 | 0.3 | 0.018 |
+| The storm with `noise_factor = 12` | 16 of 16 | 18 | 0.054 |
+
+So with twelve times the noise, attempts run back to back, as they did before. A scale of the noise from the batch itself does not help: in a small gateway's flush, most readings belong to the step.
+
+A step is known 65 to 80 ms before its last flush. That is enough to postpone a periodic attempt, so none is ever cancelled. The step's attempt starts 25 ms early: its requests
+wait on the log nodes, which apply the backlog meanwhile and ask the writer for group commits every 4 ms. Then they answer one request at a time, each shard starting with another worker, so that
+every worker loads one response while the next is built.
+
+## Results
+
+A tenth of the storm on 5 cores of a shared machine: 3,800 buses, 600 gateways, 2M readings/s, 26 steps a second, 2 workers, the embedded store. Single runs of seed 1, with no violation.
+The estimator and the log changed between the rows too, so only the first two rows isolate a change.
+
+| | Grouped steps: p50 / p99, ms | Versions in 30 s | Independent steps: p50 / p99, ms |
+|---|---|---|---|
+| Timer and held lag | 202 / 408 | 381 | 331 / 779, paced for searches |
+| Watermark and steps | 174 / 288; 169 / 258 | 231; 248 | |
+| Also the early start, expedited commits, ordered responses and the pause before a follow-up | 119 / 194 | 229 | 167 / 420; 170 / 377 |
+
+In the last row a step's frames were loaded 132 ms after it, against 151 in the second, and its part was stored 9 ms after labelling, against 20: the follow-up attempt used to start at once and compete with it.
+The full storm is in [where-the-time-goes](where-the-time-goes.md).
+
+- **Faults.** With 2,500 buses and 2 shards, a log node, a worker and the leader were each cut off, paused and killed: the longest gap was 467 ms, and p99 325 ms, without a violation.
+- **Starved gateways** (seed 11) are as bad as before: coverage 88% against 76%, and 10 s without a version that meets the coverage target in both.
+- **A version exactly at a step is the hardest one.** Readings that moved by under 3 sigma are then all old. In replays its power error was 1.1 to 1.4 times the reference's,
+  against 1.05 within 100 ms after a step, and searches took 15 to 40% more CPU than with periodic attempts. The benchmark samples the first version after a random time, which is
+  now such a version half of the time. The full storm's error ratio stayed at 1.06, but that of the small, dense one rose from 1.15 to 1.38 and more.
+- **A stalled watermark hid slow versions.** Workers took the step of the as-of time for the interval between versions, in order to withhold positions that would expire on display. That step is
+  1 ms in a stall. They now use wall time, and the rule's floor of 2.5 s is gone: with versions 1.4 s apart and a lag of 1.6 s, a wrong position had shown for 7.3 s.
+
+## Frames and encoding
+
+CPU in ms for one attempt of one shard at the storm's rate (350,000 sensors, 8 requests), with attempts 50 ms apart:
+
+| Apply | Exclude | Fuse | Noise | Vote | Breakers | Python | Total | Limit from memory traffic |
+|---|---|---|---|---|---|---|---|---|
+| 7.6 (15.9 after 200 ms) | 1.5 | 4.8 | 3.1 | 2.2 | 1.2 | 2.7 | 23 | about 2.5 |
+
+- The kernels are bound by instructions: run again with a warm cache, fusing took 97% of its time. Its inner loop has about 60 scalar instructions for each sensor, and groups of 1 to 20 sensors defeat vectors.
+- Skipping areas without a flagged reading took the exclusion from 1.8 to 0.45 ms. Inlining the helpers, and unsigned indices in the fusion, changed nothing measurable, and were dropped.
+- Applying is the decoding of bit-packed runs, about 23 ns each. A batch is decoded once on each replica, once for steps, and again for each as-of time inside it.
+- An area's encoding went from 127 to 90 µs with the same bytes, by varints without branches and sigma codes from the exponent's bits. A third of the rest is zstd. One kernel call for all areas would save about 0.05 ms for each worker.
+- Scheduler slices of 0.5 ms for all live nodes gave a p99 of 227 and 225 ms against 236 and 544, but the last had a disk stall, and no node waited for a core. It needs a full machine.
+
+## What remains
+
+1. **Independent steps** pay for an interval, and the pacing for searches makes that 220 ms: in the slowest 1% above, the wait for an as-of time was 133 ms. The pacing now ends with the backlog, but is not graded.
+2. **A disk stall delays a step four times:** in its flush, its part, the swap and the manifest. Frames could be built from entries that are not yet durable, if the commit waited for their cut.
+   The table cannot forget an entry, so a lost one would need a rebuild.
+3. **A follower builds four responses in a row,** about 8 ms after the watermark. Fusing each gateway's quantities when its flush arrives would leave a fifth of that.
+4. **Recovery after a limit on the cores** was not shown at full size. The simulation shows that the lag and the pacing end with their cause.
+5. **`benchmarks/replay` still uses the held lag,** because other results depend on its as-of times.
+6. **Without readings,** attempts still run five times a second, because clients try another API node after 250 ms without a version.
