@@ -46,7 +46,7 @@ A threshold of 10 sigma was rejected on paper: in a burst of three times the noi
 
 So with twelve times the noise, attempts run back to back, as they did before. A scale of the noise from the batch itself does not help: in a small gateway's flush, most readings belong to the step.
 
-A step is known 65 to 80 ms before its last flush. That is enough to postpone a periodic attempt, so none is ever cancelled. The step's attempt starts 25 ms early: its requests
+A step is known 65 to 80 ms before its last flush. That is enough to postpone a periodic attempt, so none is ever cancelled; if one is still running, the step's frames are fetched meanwhile. The step's attempt starts 25 ms early: its requests
 wait on the log nodes, which apply the backlog meanwhile and ask the writer for group commits every 4 ms. Then they answer one request at a time, each shard starting with another worker, so that
 every worker loads one response while the next is built.
 
@@ -65,6 +65,8 @@ In the last row a step's frames were loaded 132 ms after it, against 151 in the 
 The full storm is in [where-the-time-goes](where-the-time-goes.md).
 
 - **Faults.** With 2,500 buses and 2 shards, a log node, a worker and the leader were each cut off, paused and killed: the longest gap was 467 ms, and p99 325 ms, without a violation.
+- **A limit on the cores.** With 6M readings/s and the servers confined to 2 cores for 15 s, the slowest step took 645 ms, coverage stayed at 100%, and freshness recovered in 2 s.
+  With 1 core for a load of 2.1, acknowledgements took 17 s, and the slowest step of each second was back at 340 ms after 4 s, but still at 250 instead of 160 after 10 s.
 - **Starved gateways** (seed 11) are as bad as before: coverage 88% against 76%, and 10 s without a version that meets the coverage target in both.
 - **A version exactly at a step is the hardest one.** Readings that moved by under 3 sigma are then all old. In replays its power error was 1.1 to 1.4 times the reference's,
   against 1.05 within 100 ms after a step, and searches took 15 to 40% more CPU than with periodic attempts. The benchmark samples the first version after a random time, which is
@@ -92,6 +94,6 @@ CPU in ms for one attempt of one shard at the storm's rate (350,000 sensors, 8 r
 2. **A disk stall delays a step four times:** in its flush, its part, the swap and the manifest. Frames could be built from entries that are not yet durable, if the commit waited for their cut.
    The table cannot forget an entry, so a lost one would need a rebuild.
 3. **A follower builds four responses in a row,** about 8 ms after the watermark. Fusing each gateway's quantities when its flush arrives would leave a fifth of that.
-4. **Recovery after a limit on the cores** was not shown at full size. The simulation shows that the lag and the pacing end with their cause.
+4. **A periodic attempt of over 100 ms still delays a step.** The estimator can be cancelled, but the states of crew reports would have to be too. Recovery after a limit on the cores was not run at full size.
 5. **`benchmarks/replay` still uses the held lag,** because other results depend on its as-of times.
-6. **Without readings,** attempts still run five times a second, because clients try another API node after 250 ms without a version.
+6. **Without readings,** attempts still run five times a second, because clients try another API node after 250 to 350 ms without a version.

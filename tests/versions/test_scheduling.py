@@ -130,3 +130,24 @@ def test_a_new_leader_requests_no_time_that_replicas_have_passed():
         world = run_simulation(run_scenario, seed)
         check_safety(world)
         assert world.declined_count == 0, f"seed={seed}"
+
+
+def test_a_step_fetches_its_frames_while_a_periodic_attempt_is_being_solved():
+    """Without the overlap, a step that arrives during the solve would take up to two solves and two fetches."""
+    step_times_us = []
+
+    async def run_scenario(world):
+        world.is_storm, world.frame_delay_s, world.solve_duration_s = False, 0.1, dict.fromkeys(WORKERS, 0.15)
+        await asyncio.sleep(3)
+        for _ in range(40):
+            step_times_us.append(world.get_clock_us())
+            await asyncio.sleep(0.035)
+            world.step_times_us.append(step_times_us[-1])
+            await asyncio.sleep(world.generator.uniform(1.0, 1.3))
+
+    world = run_simulation(run_scenario, 0)
+    check_safety(world)
+    assert {len(manifest.parts) for time_s, manifest in world.commits if time_s > 2} == {len(WORKERS)}
+    for step_us in step_times_us:
+        time_s = next(time_s for time_s, manifest in world.commits if manifest.as_of_us >= step_us)
+        assert time_s + 1 - step_us / 1e6 < 0.06 + 0.1 + 2 * 0.15 + 0.03

@@ -7,6 +7,7 @@ follows the shards' watermarks. See journal/attempt-scheduling.md.
 import math
 from typing import NamedTuple
 
+from gridtwin.protocol.batch import MAX_CLOCK_LEAD_US
 from gridtwin.runtime.config import EstimationConfig
 from gridtwin.telemetry.messages import ShardProgress
 from gridtwin.versions.messages import IDLE_VERSION_INTERVAL_S
@@ -85,12 +86,13 @@ class AttemptSchedule:
         return min((delay_s for delay_s in delays_s if delay_s > 0), default=math.inf)
 
     def record_solved(self, now_s: float) -> None:
-        self._solved_at_s = now_s
+        """Note that the newest attempt is solved. Only the first call counts."""
+        self._solved_at_s = min(self._solved_at_s, now_s)
 
     def plan_attempt(self, now_s: float, clock_us: int, previous_as_of_us: int, is_due: bool) -> AttemptPlan | None:
-        """Return the attempt that starts now, if any. The previous one is solved, and `min_interval_s` has passed.
+        """Return the attempt that starts now, if any; with `is_due` there always is one. `min_interval_s` has passed.
 
-        With `is_due` there always is one.
+        Only a step after a quiet time starts before the previous attempt is solved, so that its frames are ready then.
         """
         newest_us = clock_us - self._min_lag_us
         oldest_us = newest_us - min(self.extra_lag_us + MAX_LAG_STEP_US, MAX_EXTRA_LAG_US)
@@ -114,8 +116,9 @@ class AttemptSchedule:
         if is_new_step:  # A step may lie anywhere in its millisecond.
             target_us = -(-target_us // 1000) * 1000
         as_of_us = max(max(target_us, oldest_us) // 1000 * 1000, previous_as_of_us + 1000)
-        self._step_times_us = {time_us for time_us in self._step_times_us if time_us > as_of_us}
-        self._started_at_s, self.extra_lag_us = now_s, max(newest_us - as_of_us, 0)
+        max_time_us = clock_us + MAX_CLOCK_LEAD_US  # The clock may have been set back.
+        self._step_times_us = {time_us for time_us in self._step_times_us if as_of_us < time_us <= max_time_us}
+        self._started_at_s, self._solved_at_s, self.extra_lag_us = now_s, math.inf, max(newest_us - as_of_us, 0)
         if is_new_step:
             self._step_started_at_s = now_s
         lead_us = max(as_of_us - expected_us, 0) if as_of_us <= target_us else None
@@ -123,6 +126,8 @@ class AttemptSchedule:
 
     def _get_due_time_s(self, has_due_step: bool, is_new_step: bool) -> float:
         """A due step that is not new has arrived late, or was reported after its attempt had started."""
+        if self._solved_at_s == math.inf:
+            return math.inf
         interval_s = 0.0
         if not has_due_step:
             interval_s = min(FOLLOW_UP_FACTOR * (self._started_at_s - self._step_started_at_s), IDLE_VERSION_INTERVAL_S)
