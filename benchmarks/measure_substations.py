@@ -61,18 +61,19 @@ class Subject:
             pass
         stages_s.clear()
         start_s = time.thread_time()
-        states = asyncio.run(self._estimate(frames))
+        states = []  # asyncio.run formats its task's result, which takes longer than the attempt.
+        asyncio.run(self._estimate(frames, states))
         self._keyframes = self._keyframes or [encode_keyframe(state, 100.0)[0] for state in states]
         solved_s = time.thread_time()
         size = sum(map(len, map(encode_delta, self._keyframes, states)))
         row = {"total": time.thread_time() - start_s, "estimator": solved_s - start_s - sum(stages_s.values())}
         self.rows.append(row | dict(stages_s) | {"encode": time.thread_time() - solved_s, "megabytes": size / 1e9})
 
-    async def _estimate(self, frames):
+    async def _estimate(self, frames, output_states):
         area_worker, exchange = np.zeros(len(frames), np.int32), create_memory_exchanges(1)[0]
         states = await self.estimator.estimate(self._case.as_of_us, dict(enumerate(frames)), area_worker, 0, exchange)
         self.estimator.create_checkpoints(states)
-        return list(states.values())
+        output_states.extend(states.values())
 
 
 def measure_rebuild(system):

@@ -21,6 +21,8 @@ from gridtwin.topology.reduction import Reduction
 
 SUSPICION_US = 1_000_000
 """A group is expanded once it has been suspect for this long. A search explains most conflicts sooner."""
+SUSPICION_INTERVAL_US = 10_000_000
+"""The least time from one change of the reduced system to the next for a suspect group. Each restarts the searches."""
 SETTLING_US = 750_000
 """A suspect group stays withheld for this long after its expansion: the time in which a search must end."""
 RETENTION_US = 60_000_000
@@ -220,9 +222,8 @@ class TopologyEstimator:
     def _list_requested_groups(self, as_of_us: int, areas: list[int], frames: Mapping[int, Frame]) -> GroupSet:
         rows = list_area_rows(self._groups.group_start, areas)
         since_us, is_expanded = self._suspect_since_us[rows], self._active.reduction.is_expanded[rows]
-        is_needed = (self._needs[rows] == Need.REQUIRED) | (since_us > 0) & (
-            is_expanded | (since_us + SUSPICION_US <= as_of_us)
-        )
+        is_due = (since_us + SUSPICION_US <= as_of_us) & (self._activated_at_us + SUSPICION_INTERVAL_US <= as_of_us)
+        is_needed = (self._needs[rows] == Need.REQUIRED) | (since_us > 0) & (is_expanded | is_due)
         if len(frames) < len(areas):
             is_needed |= is_expanded & ~np.isin(self._groups.group_area[rows], list(frames))
         self._needed_at_us[rows[is_needed]] = as_of_us

@@ -30,7 +30,17 @@ from gridtwin.topology.layout import (
     Q,
     Scratch,
 )
-from gridtwin.topology.positions import CRITICAL, StateTables
+from gridtwin.topology.positions import (
+    CRITICAL,
+    UNCONFIRMED_OPENING_US,
+    Readings,
+    StateTables,
+    get_change_age,
+    has_injection,
+)
+
+IMBALANCE_RATIO = 8.0
+"""In units of MIN_POWER_PU. A published bus must balance within 0.001 per unit."""
 
 
 @compile_inline
@@ -48,12 +58,22 @@ def _add_outflow(scratch: Scratch, node: int, p: RecordArray, q: RecordArray, si
 
 
 @compile_inline
-def sum_outflows(group: Group, scratch: Scratch, reduced: StateTables, state: StateTables, tolerance_mw: float) -> None:
+def _has_flow_ended(group: Group, terminal: RecordArray, readings: Readings, reduced: StateTables) -> bool:
+    """Return whether the estimate confirms that no power leaves through `terminal`, whose bay is reported open."""
+    if terminal["kind"] == RESIDENT:
+        return not has_injection(terminal, reduced.buses[group.sections[terminal["section"]].bus], readings)
+    if terminal["branch"] < 0:  # Another area has the flow, but the estimator doubts an opening that stays unconfirmed.
+        return get_change_age(group, readings.reports) > UNCONFIRMED_OPENING_US
+    return bool(abs(reduced.branches[terminal["branch"], 2 * terminal["side"]].value) < readings.min_power_mw)
+
+
+@compile_inline
+def sum_outflows(group: Group, scratch: Scratch, readings: Readings, reduced: StateTables, state: StateTables) -> None:
     """Set each node's row of `flows` to the power that leaves the group from its subtree. It follows `write_nodes`.
 
-    A component whose powers do not balance within `tolerance_mw` is marked.
+    A component whose powers may not balance is marked.
     """
-    flows, visits = scratch.flows, scratch.visits
+    flows, visits, tolerance_mw = scratch.flows, scratch.visits, IMBALANCE_RATIO * readings.min_power_mw
     for index in range(len(group.nodes)):
         for column in range(FLOW_COLUMN_COUNT):
             flows[index, column] = 0.0
@@ -84,9 +104,9 @@ def sum_outflows(group: Group, scratch: Scratch, reduced: StateTables, state: St
         visits[node].is_marked = is_complete and max(abs(flows[node, P]), abs(flows[node, Q])) > tolerance_mw
     for index in range(len(group.terminals)):
         terminal = group.terminals[index]
-        if terminal.kind != RESIDENT and terminal.branch >= 0 and scratch.bays[index].position == OPEN:
-            is_ended = abs(reduced.branches[terminal.branch, 2 * terminal.side].value) < tolerance_mw
-            visits[scratch.mains[terminal.section].component].is_marked |= not is_ended
+        if scratch.bays[index].position == OPEN and not _has_flow_ended(group, terminal, readings, reduced):
+            visits[visits[terminal.node].component].is_marked = True
+            visits[scratch.mains[terminal.section].component].is_marked = True
 
 
 @compile_inline
@@ -127,6 +147,9 @@ def write_switch_flow(group: Group, scratch: Scratch, index: int, state: StateTa
     bus, reason = group.nodes[switch.from_node].bus, TOPOLOGY_UNKNOWN
     root = scratch.visits[switch.from_node].component
     section = scratch.visits[root].section
+    first, second = scratch.visits[root], scratch.visits[scratch.visits[switch.to_node].component]
+    is_unconfirmed = (first.is_marked and first.section < 0) or (second.is_marked and second.section < 0)
+    position = UNKNOWN if is_unconfirmed else position
     if position == OPEN:
         _write_flow(switch, state, (0.0, 0.0, 0.0, 0.0), BREAKER_OPEN, 0)
         reason = -1

@@ -234,8 +234,8 @@ class SwitchGroups:
         self.terminals = terminals = np.zeros(len(bus := self.bays.bus), layout.TERMINAL_DTYPE)
         terminals["kind"], terminals["node"], terminals["side"] = self.bays.kind, self._bus_node[bus], self.bays.side
         terminals["section"], terminals["has_shunt"] = self.bus_section[bus] - first_section[bus], self._has_shunt[bus]
-        p_rows = map_bus_quantities(system, SensorKind.P_INJECTION_MW)[bus]
-        terminals["p_row"] = localize_rows(partition.quantity_start, p_rows)
+        for name, kind in (("p_row", SensorKind.P_INJECTION_MW), ("q_row", SensorKind.Q_INJECTION_MVAR)):
+            terminals[name] = localize_rows(partition.quantity_start, map_bus_quantities(system, kind)[bus])
         is_source = system.grid.buses.is_slack | (system.grid.buses.load_p_mw < 0)
         is_source[system.grid.generators.bus_index] = True
         terminals["is_source"] = is_source[bus]

@@ -66,13 +66,14 @@ SWITCH_DTYPE = _create_dtype("branch breaker from_node to_node normal_position",
 SECTION_DTYPE = _create_dtype("hub bus voltage_row angle_row", "has_busbar")
 """`hub` is the node with the most switches, and a busbar unless a branch ends there. The rows are the reduced ones."""
 TERMINAL_DTYPE = _create_dtype(
-    "kind node section p_row breaker branch side bus far_bus far_breaker",
+    "kind node section p_row q_row breaker branch side bus far_bus far_breaker",
     "has_shunt is_source is_far_closed",
     "voltage_ratio shift_deg",
 )
-"""`p_row` is a resident's reading in the whole system's frame. From `breaker` on, the rows are the reduced system's:
-`branch` is -1 if another area has it, and so is `far_bus`; `bus` is a satellite's own. While this end is open, its
-voltage is that of the far bus times `voltage_ratio`, which is NaN for a transformer, and leads it by `shift_deg`."""
+"""`p_row` and `q_row` are a resident's readings in the whole system's frame. From `breaker` on, the rows are the
+reduced system's: `branch` is -1 if another area has it, and so is `far_bus`; `bus` is a satellite's own. While this end
+is open, its voltage is the far bus's times `voltage_ratio`, which is NaN for a transformer, and leads by `shift_deg`.
+"""
 
 VISIT_DTYPE = _create_dtype(
     "component parent parent_switch number low cursor visited_node possible_component "

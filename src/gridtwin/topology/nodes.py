@@ -23,7 +23,7 @@ from gridtwin.topology.cells import (
 from gridtwin.topology.connectivity import SUSPECT, USEFUL, is_assumed
 from gridtwin.topology.frames import DISAGREEMENT_SIGMAS, is_usable
 from gridtwin.topology.layout import BRANCH_END, CLOSED, OPEN, RESIDENT, SATELLITE, UNKNOWN, Group, Scratch
-from gridtwin.topology.positions import CRITICAL, LIVE_VOLTAGE_PU, Readings, StateTables, is_significant
+from gridtwin.topology.positions import CRITICAL, LIVE_VOLTAGE_PU, Readings, StateTables, has_injection, is_significant
 
 NOISE_SIGMAS = 4.0
 COVERED_FRACTION = 0.2
@@ -149,7 +149,7 @@ def _write_isolated_component(
         _write_outage(state, bus, age)
     else:
         injection = reduced.buses[group.sections[terminal.section].bus]
-        if terminal.is_source or is_significant(injection[2], readings.min_power_mw):
+        if terminal.is_source or has_injection(terminal, injection, readings):
             withhold_voltage(state, bus, TOPOLOGY_UNKNOWN)
         else:
             _write_outage(state, bus, age)
@@ -187,6 +187,17 @@ def _label_fused_voltage(node: RecordArray, readings: Readings, state: StateTabl
         remove_observation(angle)
 
 
+@compile_helper
+def _cover_missing_load(group: Group, state: StateTables, section: Any, column: int, sigma: float) -> None:
+    """A load that the model lacks may be at any node of `section`. A `sigma` of NaN withholds the injections."""
+    for node in group.nodes:
+        cell = state.buses[node.bus, column]
+        if node.section == section and not node.is_satellite and cell.label and cell.reason != DE_ENERGIZED:
+            cell.sigma = max(cell.sigma, sigma)
+            if math.isnan(sigma):
+                write_unknown(cell, CONTRADICTED)
+
+
 @compile_inline
 def _write_injections(
     group: Group, scratch: Scratch, readings: Readings, reduced: StateTables, state: StateTables
@@ -209,7 +220,7 @@ def _write_injections(
                 state.buses[bus, column] = cell
                 if is_shared and cell.label != OBSERVED:
                     write_unknown(state.buses[bus, column], TOPOLOGY_UNKNOWN)
-            elif is_significant(cell, readings.min_power_mw):
+            elif has_injection(terminal, reduced.buses[source], readings):
                 write_unknown(state.buses[bus, column], TOPOLOGY_UNKNOWN)
         if terminal.kind == SATELLITE and (is_open or main.is_valid):
             _copy_voltage(reduced, source, state, bus)
@@ -225,9 +236,20 @@ def _write_injections(
                 continue
             state.buses[bus, column] = cell
             remove_observation(state.buses[bus, column])
-            if is_significant(cell, readings.min_power_mw):  # A load that the model lacks may be at any node.
+            if is_significant(cell, readings.min_power_mw):
                 write_unknown(state.buses[bus, column], CONTRADICTED)
                 need = SUSPECT
+            if abs(cell.value) > readings.min_power_mw or cell.sigma > 0:
+                _cover_missing_load(group, state, index, column, max(cell.sigma, COVERED_FRACTION * abs(cell.value)))
+    for terminal in group.terminals:
+        for column in range(2, 4 if terminal.kind == RESIDENT else 2):
+            cell, row = (
+                reduced.buses[group.sections[terminal.section].bus, column],
+                terminal.p_row if column == 2 else terminal.q_row,
+            )
+            if cell.label != OBSERVED and is_usable(readings.quantities, row):
+                sigma = COVERED_FRACTION * abs(cell.value - readings.quantities[row].value)
+                _cover_missing_load(group, state, terminal.section, column, sigma)
     return need
 
 
@@ -258,7 +280,15 @@ def write_nodes(
         reason = DE_ENERGIZED if state.buses[bus, 0].reason == DE_ENERGIZED else DETERMINED
         write_value(state.buses[bus, 2], 0.0, 0.0, reason, 0)
         write_value(state.buses[bus, 3], 0.0, 0.0, reason, 0)
-    return max(need, _write_injections(group, scratch, readings, reduced, state))
+    need = max(need, _write_injections(group, scratch, readings, reduced, state))
+    for section in range(len(group.sections)):
+        cells = reduced.buses[group.sections[section].bus]
+        for column in (2, 3):
+            if cells[column].reason == CONTRADICTED:
+                _cover_missing_load(group, state, section, column, math.nan)
+            elif not scratch.mains[section].is_valid and not scratch.mains[section].score:
+                _cover_missing_load(group, state, section, column, abs(cells[column].value) * COVERED_FRACTION)
+    return need
 
 
 @compile_inline

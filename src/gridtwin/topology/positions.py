@@ -44,6 +44,7 @@ MIN_POWER_PU = 1e-4
 OBSERVED_LABEL, INFERRED_LABEL = int(Label.OBSERVED), int(Label.INFERRED)
 MEASURED, CONTRADICTED, FROM_FLOWS = int(Reason.MEASURED), int(Reason.CONTRADICTED), int(Reason.INFERRED_FROM_FLOWS)
 _OVERRIDE_REASON, _NO_EVIDENCE, _ASSUMED = int(Reason.OVERRIDE), int(Reason.NO_EVIDENCE), int(Reason.ASSUMED)
+_SENSOR_REJECTED = int(Reason.SENSOR_REJECTED)
 CRITICAL, CONFLICT, _OVERRIDE_FLAG = int(ValueFlag.CRITICAL), int(ValueFlag.CONFLICT), int(ValueFlag.OVERRIDE)
 
 
@@ -65,6 +66,20 @@ class Readings(NamedTuple):
 @compile_inline
 def is_significant(cell: RecordArray, min_power_mw: float) -> bool:
     return bool(abs(cell["value"]) > DISAGREEMENT_SIGMAS * cell["sigma"] + min_power_mw)
+
+
+@compile_helper
+def has_injection(terminal: RecordArray, cells: RecordArray, readings: Readings) -> bool:
+    """Return whether a resident's estimate, in its bus's `cells`, or its P reading shows an injection."""
+    if is_usable(readings.quantities, terminal["p_row"]):
+        reading = readings.quantities[terminal["p_row"]]
+        is_trusted = cells[2].reason != _SENSOR_REJECTED or cells[2].label == 0
+        if (
+            is_trusted
+            and abs(reading.value) > DISAGREEMENT_SIGMAS * math.sqrt(reading.variance) + readings.min_power_mw
+        ):
+            return True
+    return is_significant(cells[2], readings.min_power_mw) or is_significant(cells[3], readings.min_power_mw)
 
 
 @compile_helper
@@ -99,8 +114,7 @@ def _judge_resident(
     """Compare the bay of resident `index`, which has no bay breaker, with its injection. Return the verdict."""
     terminal, bay = group.terminals[index], scratch.bays[index]
     bus = group.sections[terminal.section].bus
-    p, q = reduced.buses[bus, 2], reduced.buses[bus, 3]
-    has_flow = is_significant(p, readings.min_power_mw) or is_significant(q, readings.min_power_mw)
+    has_flow = has_injection(terminal, reduced.buses[bus], readings)
     bay.published, bay.is_sound = bay.position or (CLOSED if has_flow else UNKNOWN), bay.position != UNKNOWN
     if bay.position == OPEN:
         memory_mw[index] = 0.0

@@ -52,8 +52,6 @@ from gridtwin.topology.positions import (
 
 _OVERRIDE_REASON, _NO_EVIDENCE, _ASSUMED = int(Reason.OVERRIDE), int(Reason.NO_EVIDENCE), int(Reason.ASSUMED)
 _SUSPECT = int(Need.SUSPECT)
-IMBALANCE_RATIO = 8.0
-"""In units of MIN_POWER_PU. A published bus must balance within 0.001 per unit."""
 
 
 @compile_inline
@@ -88,7 +86,7 @@ def _expand_group(
     mark_borders(group, scratch, reports)
     age_us = get_evidence_age(group, reduced)
     need = write_nodes(group, scratch, readings, reduced, state, age_us)
-    sum_outflows(group, scratch, reduced, state, IMBALANCE_RATIO * readings.min_power_mw)
+    sum_outflows(group, scratch, readings, reduced, state)
     has_report = False
     for index in range(len(group.switches)):
         switch, position = group.switches[index], scratch.positions[index]
