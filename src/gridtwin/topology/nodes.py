@@ -239,6 +239,8 @@ def _write_injections(
             if is_significant(cell, readings.min_power_mw):
                 write_unknown(state.buses[bus, column], CONTRADICTED)
                 need = SUSPECT
+            elif scratch.visits[mains[index].component].terminal_count == 0 and abs(cell.value) > readings.min_power_mw:
+                write_unknown(state.buses[bus, column], CONTRADICTED)  # No closed switch could carry it.
             if abs(cell.value) > readings.min_power_mw or cell.sigma > 0:
                 _cover_missing_load(group, state, index, column, max(cell.sigma, COVERED_FRACTION * abs(cell.value)))
     for terminal in group.terminals:
