@@ -45,12 +45,13 @@ The roofline is the heartbeats, 20 commits, and the two reads that P6 needs for 
 | A gRPC client | A new dependency for at most half of the rest |
 
 On a quarter of the storm, with all of its clients and queries, etcd went from 0.96 to 0.55 cores before checked reads had one transaction (one pair of runs; the host withheld 1.7 cores in the second).
+In six full storms at that stage it took 0.9 cores instead of 1.4; on a full machine all code runs about 1.5 times slower.
 What remains comes from clients: the head for each request of the latest version, and about 24 requests for each stored answer.
 
 ## The commit
 
 A commit is the swap, its confirmation by a second member, and the manifest's put: two rounds of syncs and one more request. On a quarter of the storm it takes 9 ms
-at the median; the full storm's 24 to 35 were mostly waits for a core. A confirmation at a fixed revision needs no round of consensus, so it is now serializable, and is
+at the median; in the full storm it still takes 24 to 40, probably waiting for cores and for the shared disk; that was not separated. A confirmation at a fixed revision needs no round of consensus, so it is now serializable, and is
 repeated as linearizable if that member is behind.
 
 | Rejected on paper | Gain, ms | Why |

@@ -154,3 +154,5 @@ A block's summary took 0.3 s and could not be interrupted, and after each scan t
 A scan now interrupts a summary within one entry, four times in a row at most.
 
 Not built: handing the summary's decoded breaker reports to the index (0.2 cores in the storm), and decoding the four surrounding versions only in the areas that need them.
+
+Six full storms after this change had a p95 of 2.7 to 8.7 s, on 1.05 cores of history nodes, so the target of 2 s is still missed.

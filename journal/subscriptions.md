@@ -92,3 +92,5 @@ and 42 µs for each small client. In the benchmark, 30 clients share a process a
 
 Announcing a manifest before its commit would take the 0.4 ms off the path. Sending the update itself early, and a short commit message after it, would double the
 messages to save 1.5 ms for whole-grid clients. Neither was built.
+
+In six full storms, the node's last write came 12 to 20 ms after the commit, and the last client 5 ms after that; the sum was 30 to 40. The node's share is three times its CPU time, probably from waits for a core.

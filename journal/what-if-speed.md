@@ -1,6 +1,6 @@
 # The speed of what-ifs
 
-**The 3 s target is still missed.** The changes here save a fifth of the CPU time.
+**The 3 s target is still missed.** The changes here save a fifth of a job's CPU time. With niceness 6 instead of 15, six full storms then had a p95 of 9 to 18 s, on 1.5 cores.
 
 ## Problem
 
