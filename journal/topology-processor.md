@@ -65,7 +65,8 @@ for the reduction, 87 ms for the estimator and 347 ms for a worker's 38 areas. `
 |---|---|
 | Replay, 900 buses, 2 workers, with splits, transfers and a gateway outage | No violation; coverage 0.985 to 0.996; error ratio 0.8 to 1.4 |
 | Replay of scaled field conditions | 3 false voltages of 1.06 s; the bus-branch grid had 2 of 3.9 s |
-| A cluster on 900 buses, before the last fixes | Freshness p99 274 ms, coverage 0.9948, error ratio 2.5, what-if p95 3.6 s, past state 1.9 s, no false value, and the P9 above |
+| A cluster on 900 buses, with 200,000 readings/s | No violation or false value; freshness p99 234 ms, coverage 0.991, error ratio 1.22. It misses the target for good sensors that are flagged; the cause is not known. |
+| An earlier run of it, with what-ifs and past states | What-if p95 3.6 s, past state 1.9 s, and the P9 above |
 
 ## Import and `model check`
 
