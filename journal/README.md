@@ -16,6 +16,7 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [sensor-definitions](sensor-definitions.md) | Translating wire indices after a restore |
 | [following-membership](following-membership.md) | How clients learn of new nodes |
 | [cluster-clock](cluster-clock.md) | A median clock that tolerates one wrong one |
+| [one-writer](one-writer.md) | Standby connections, one writer for each shard, and overload |
 | [clock-proofs](clock-proofs.md) | Proving a gateway's clock right |
 | [slow-gateway-clocks](slow-gateway-clocks.md) | Detecting a slow clock. **Replaced** by clock-proofs. |
 | [suspected-loss-of-three-spooled-readings](suspected-loss-of-three-spooled-readings.md) | An open report that was never reproduced |

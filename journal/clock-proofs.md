@@ -81,7 +81,7 @@ These are accepted readings per second of 600 gateways, with three replicas on o
 | 30M; likewise | 9.4M, 6.2M, on 0.97 and 0.63 | 600, 1,200, on 0.21 and 0.14 | not run | 0.57M, on 0.28 |
 
 The last two rows do not compare equal loads. The earlier client judged each late batch with a sort, so its simulator fell behind, skipped flushes, offered only 7 to 10M,
-and left the nodes more CPU. For each log core, the overloaded nodes store about 7M readings a second, against 9 to 10M. That remains (J61).
+and left the nodes more CPU. For each log core, the overloaded nodes store about 7M readings a second, against 9 to 10M. [The time of arrival](one-writer.md#overload) has since removed nearly all of those refusals (J61).
 
 ## Cost
 

@@ -46,7 +46,7 @@ made together and not measured singly:
 - A second attempt joins the first after 2.5 s, not 0.25 s. In a reconnection storm every handshake is slow.
 - It opens no replay connection while the live one is delayed.
 
-Standbys that are opened in advance were not built: they would double the handshakes of a reconnection storm.
+Standbys that are opened in advance [came later](one-writer.md).
 
 They were not enough. The rest of the collapse was caused by refusals; see [admission control](admission-control.md).
 

@@ -90,3 +90,16 @@ def test_gateways_return_only_to_a_writer_that_has_been_healthy_for_a_while(faul
     assert model.advance_time(2) == 0
     model.advance_time(10)
     assert model.counts["writer"] == 1500
+
+
+def test_a_writer_whose_faults_recur_must_be_healthy_for_longer():
+    balancer, waits_s = LoadBalancer("writer"), []
+    for healthy_s in (60, 1, 1, 1, 1, 60):
+        for _ in range(round(healthy_s / BALANCING_INTERVAL_S)):
+            balancer.record_own_load(0.5, 0.4, 1500, True, BALANCING_INTERVAL_S)
+        balancer.record_own_load(0.5, 0.4, 1500, False, BALANCING_INTERVAL_S)
+        waits_s.append(0.0)
+        while not balancer.own.is_accepting:
+            balancer.record_own_load(0.1, 0.0, 0, True, BALANCING_INTERVAL_S)
+            waits_s[-1] += BALANCING_INTERVAL_S
+    assert waits_s == [3, 6, 12, 24, 30, 3]

@@ -20,6 +20,8 @@ def shorten_delays(monkeypatch):
     monkeypatch.setattr("gridtwin.client.gateway_link.LOST_STANDBY_DELAY_S", 0.05)
     monkeypatch.setattr("gridtwin.client.gateway_link.MAX_STANDBY_DELAY_S", 0.5)
     monkeypatch.setattr("gridtwin.ingest.balancing.MIN_HEALTHY_DURATION_S", 0.1)
+    monkeypatch.setattr("gridtwin.ingest.balancing.MAX_HEALTHY_DURATION_S", 0.1)
+    monkeypatch.setattr("gridtwin.ingest.steering.MAX_MEAN_ROUND_S", 10.0)
     monkeypatch.setattr("gridtwin.ingest.balancing.MAX_ACCEPTING_LOAD", 2.0)  # Whatever the test machine's load.
     monkeypatch.setattr("gridtwin.client.gateway_channel.Channel.is_prompt", lambda _: True)
 

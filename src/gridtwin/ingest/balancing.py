@@ -22,6 +22,8 @@ CORRECTION_FACTOR = 0.1
 MAX_MOVE_COUNT = 128
 """In one interval."""
 MIN_HEALTHY_DURATION_S = 3.0
+MAX_HEALTHY_DURATION_S = 30.0
+"""The time for which a node must be healthy before it accepts gateways doubles up to this if its faults recur."""
 REPORT_LIFETIME_S = 1.0
 
 
@@ -33,13 +35,17 @@ class MovePlan(NamedTuple):
 class LoadBalancer:
     def __init__(self, name: str) -> None:
         self.own = PortLoad(name, 0.0, 0.0, 0, False)
-        self._healthy_duration_s = 0.0
+        self._healthy_duration_s, self._required_duration_s = 0.0, MIN_HEALTHY_DURATION_S
         self._reports: dict[str, tuple[PortLoad, float]] = {}
 
     def record_own_load(
         self, load: float, port_load: float, gateway_count: int, is_healthy: bool, elapsed_s: float
     ) -> None:
         """The loads are those of PortLoad, in the last `elapsed_s`."""
+        if self.own.is_accepting and not is_healthy:
+            is_recurring = self._healthy_duration_s < self._required_duration_s + MAX_HEALTHY_DURATION_S
+            doubled_s = min(2 * self._required_duration_s, MAX_HEALTHY_DURATION_S)
+            self._required_duration_s = doubled_s if is_recurring else MIN_HEALTHY_DURATION_S
         self._healthy_duration_s = self._healthy_duration_s + elapsed_s if is_healthy else 0.0
         own, weight = self.own, 1 - math.exp(-min(elapsed_s, 2 * BALANCING_INTERVAL_S) / LOAD_DECAY_S)
         self.own = PortLoad(
@@ -47,7 +53,7 @@ class LoadBalancer:
             own.load + weight * (min(load, 1.0) - own.load),
             own.port_load + weight * (port_load - own.port_load),
             gateway_count,
-            self._healthy_duration_s >= MIN_HEALTHY_DURATION_S,
+            self._healthy_duration_s >= self._required_duration_s,
         )
 
     def record_report(self, report: PortLoad, now_s: float) -> None:

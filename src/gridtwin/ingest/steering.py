@@ -17,7 +17,7 @@ from gridtwin.protocol.ingest import PortLoad
 
 STALL_S = 0.2
 """A round of reading that is this late makes gateways leave."""
-MAX_MEAN_ROUND_S = 0.05
+MAX_MEAN_ROUND_S = 0.03
 MAX_INCOMPLETE_S = 1.0
 MAX_MOVE_INTERVAL_S = 8.0
 """The interval between two Move messages on one connection doubles up to this, for a gateway that does not follow."""
@@ -53,9 +53,8 @@ class GatewaySteering:
         # only once it delays the gateways.
         is_starved = self._round_sum_s > MAX_MEAN_ROUND_S * self._round_count
         load = max(self._cpu_s - cpu_s, self._round_sum_s * is_starved) / elapsed_s
-        self.balancer.record_own_load(
-            load, port_load if active else 0.0, len(active), self._is_healthy(elapsed_s), elapsed_s
-        )
+        is_healthy = self._is_healthy(elapsed_s) and not (is_starved and self._round_count > 1)
+        self.balancer.record_own_load(load, port_load if active else 0.0, len(active), is_healthy, elapsed_s)
         self._round_sum_s = self._max_round_s = self._round_count = 0
         for connection in active:
             connection.active_s = now_s

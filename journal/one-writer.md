@@ -1,0 +1,108 @@
+# Standby connections, and one writer for each shard
+
+## Problem
+
+In the storm the log nodes took 8.3 of 17 cores, and most of that followed entries and batches, not readings. Gateways chose a
+replica at random, so a shard wrote 150 entries a second, each with ten events on three nodes. With TLS, one paused replica made its gateways
+4 s late, because they all shook hands at once.
+
+Figures are from `experiments/log_shard`: one shard with 1,500 gateways and 5M readings/s, on 5 cores of a virtual machine with a load average of
+40 to 90. Equal runs differ by 10%, and by far more in their tails. The full storm was not measured here.
+
+## Roofline
+
+Thousandths of a core for one shard without TLS and without the table, from `perf`, py-spy and the slope between 5 and 20 ms commits:
+
+| Work | Now | Limit | The limit consists of |
+|---|---|---|---|
+| 15,000 batches/s: read, acknowledge | 230 | 135 | `send` 6.5 µs, `recv` 1.7 and `epoll` 0.8, as measured in the kernel |
+| Validate and pack | 115 | 65 | The kernels with warm caches |
+| 50 entries/s | 120 | 55 | Three synced writes and six messages |
+| Heartbeats, timers | about 100 | 30 | |
+| Sum | about 565 | 285 | |
+
+The table, frames and step detection take the other half of a shard's 1.15 cores. A Python call costs about 3 µs here, ten times its warm cost: a node
+wakes with cold caches. So the cost of a message follows the code that it touches, and no single line of the profile has over 3%.
+
+## Mechanism
+
+- **A standby connection** opens 1 to 3 s after the first, or later if that handshake was slow. The first connection still goes to a random
+  replica, which spreads a reconnection storm's handshakes. The standby goes to the writer, so that a move needs no handshake.
+- **Nodes steer, and gateways obey if they can.** Replicas exchange their loads four times a second, and each computes the same division (`ingest/balancing.py`). A gateway
+  follows a Move once the other node has answered a clock request, at a moment without batches in flight. A gateway of 0.4.0 gets none.
+- **The writer is a fixed member,** not the one with most gateways, so that workers and replay avoid it without being told.
+- **Replay** connects to the other two. Their rate follows the writer's commits, the commits of versions (the result shard's and etcd's syncs), and their own load.
+- **An idle node sleeps** until a socket is ready, and an attempt can ask for commits every 4 ms (`expedite_commits`).
+
+## Gains
+
+| Change | Effect by itself |
+|---|---|
+| One writer, and idle nodes that sleep | 1.15 to 1.25 cores in five runs on free cores. With gateways of 0.4.0, which stay spread, the same nodes took 1.33; the earlier commit took 1.34 to 1.42 in four runs on contended cores. Context switches fell from 3,800 to 1,700 a second. |
+| Standby connections | With TLS and a paused writer, 99% of 750 gateways were at most 405 ms late. Before, a shard of 1,500 stayed over 10 s late on these cores. |
+| Replay on two replicas, with a minimum of 450,000 readings/s each | 24M readings in a run against 12M for 0.4.0, one run each. Acknowledgement p99 was 76 ms against 44 without replay; the allowed delay was then lowered from 15 to 10 ms. |
+| Shortcuts for the usual batch in `GatewayClient`, and no ticks while it is idle | The gateways' processes: 1.68 to 1.41 cores |
+| The simulator's kernels without reference counts, and with a prefetch | 62 to 48 ns for each reading, with identical bytes. That is no gain of the product. |
+| Fewer calls and copies for each RPC message and batch | Within the noise |
+| Commits every 5 ms instead of 20, without frames | Acknowledgement p50 / p99 of 9 / 29 ms instead of 22 / 38, for 0.35 more cores. Not the default: attempts expedite the commits that they wait for. |
+
+Acknowledgement p99 did not fall: it is 43 to 60 ms on free cores, with frames. The oldest batch waits 20 ms for its round, and one node now reads, packs and answers
+three times as many. A follower that is building frames delays its sync.
+
+A whole cluster of 500 gateways (`writer_faults.toml`), with the 99th percentile of the gateways' slowest acknowledgement, in ms:
+
+| Fault of the writer | Plain | TLS |
+|---|---|---|
+| Paused | 311 | 364 |
+| Cut off | 324 | 317 |
+| Cut off inbound | 373 | 409 |
+| Killed and restarted | 169 | 145, 200; **7,625** in a run in which the host withheld 2.9 cores |
+
+No run had a violation. The longest gap between versions was 490 ms, and 4 s in that disturbed run.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| A Move starts a handshake at once | 128 of them in 0.25 s stalled a busy machine for 200 ms. Every gateway then switched and shook hands, and the shard was 48 s late. Handshakes that can wait now follow the standby's schedule, one in 30 ms for each process, and only while acknowledgements are prompt. |
+| A standby after ten times the first handshake's duration | After a mass connection that took a minute. Twice is enough. |
+| Fill the writer up to a load of 0.7 | With TLS it cannot take all 1,500 gateways. It was then nearly saturated, and the shard still had three writers. A replica now gives up all of its gateways or none. |
+| Count the wait for a core as load | A full storm on a busy machine saved nothing, probably because no writer ever looked idle enough |
+| Ignore that wait below 50 ms a round | Beside a test suite on the same cores, gateways gathered, starved the writer and scattered again, with a p99 of 240 to 300 ms against 90 to 340. The limit is now 30 ms, and the time for which a writer must be healthy doubles. |
+
+## TLS
+
+A handshake takes 4.2 ms on the server and 4.9 on the client, nearly all for P-384, which this host's OpenSSL configuration prefers. X25519 is
+eight times faster, but a stock configuration has it or a post-quantum hybrid first already. Pinning it would thus gain only where an administrator has chosen otherwise,
+so it was not done. Resumption would still exchange a key.
+
+A record costs 4.2 µs to read and 2.4 to write through `ssl` in a loop over 1,500 sessions, and about 20 µs together in a node. AES-GCM of
+`cryptography` takes 1.2 and 0.7. A record layer of our own might save 0.8 cores in the storm, but needs the traffic secrets from a key log, and was not built.
+With TLS a shard took 1.8 to 1.9 cores here, before and after, and needs two or three writers.
+
+## Overload
+
+With three nodes on a third of a core, 26,000 batches were refused for lack of a clock proof (J61), although they had arrived promptly and waited in the node's own
+sockets. A late batch is now judged by the kernel's time of the newest arrival on its socket, which bounds its own, and a late clock request is answered with that time.
+The kernel's timestamps can be too early after a pause of the machine, so the deduction never reaches back past a gap of 0.5 s in the node's own running.
+
+| Million readings acknowledged each second | 0.4.0 | Before | Now |
+|---|---|---|---|
+| A third of a core, with frames | 0.89 | 0.35 | 0.54, with 500 such refusals |
+| A quarter of a core, without frames | 1.02, 0.80 | | 0.56, 0.85 |
+| One core, 600 gateways, 14M offered | 6.6 | 6.2 | |
+
+The rest of the difference is unexplained; the starvation begins with all gateways at one node, and the runs last only 10 s.
+
+A slow node makes gateways open their third connection and one for replay, and with TLS those handshakes kept a starved shard down for 30 s. A node now accepts two
+connections after a round of over 100 ms, a third connection waits for its process's turn, and a begun handshake is not cancelled. Their effect was not measured.
+
+**J55 is undecidable.** A gateway without samples whose clock is 1.6 s fast, behind an uplink of 1.6 s, sends the same bytes at the same arrival times as a
+right one behind a downlink of 1.6 s. The node's round trip is the same too.
+
+## What remains
+
+- A writer's event loop is the limit of one stream: 0.55 of a core in the storm, and about 0.9 with TLS. A tenth is its standby table, in steps of 3 ms.
+- Reading and acknowledging in compiled code gained 5% in a prototype without TLS, and 3% with it.
+- Replay's effect on freshness was not measured.
+- A follower has few votes on the cluster clock. Three wrong gateways that agree can make it refuse them; they then use another replica.
