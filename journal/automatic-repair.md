@@ -55,7 +55,7 @@ An added worker has no home areas until it first runs. Otherwise its share would
 
 `python -m experiments.host_loss` runs nine machines as network namespaces, each from its own export, with TLS, default timeouts, 2 shards and 23 to 31 nodes on 4 shared cores. A lost machine sends no packet.
 20 or 66 gateways send about 3,000 or 9,000 readings a second, while clients subscribe, and ask for past states and what-ifs. Afterwards every acknowledged reading, and sampled versions and answers, are read back.
-**No run had a violation;** each checked 0.3 to 1.8 million readings. Versions come every 200 ms.
+No run in the table had a violation; each checked 0.3 to 1.8 million readings. Versions come every 200 ms.
 
 | Schedule | Three serving members everywhere after | Longest gap between complete versions |
 |---|---|---|
@@ -84,8 +84,14 @@ A node now reads past a slow relay at most every 10 s, and otherwise asks a seco
 
 That is one run each on a shared machine. The same overload kept a new cluster's etcd from answering for four minutes, twice. Nodes that wait for their first model or an empty disk's shard still read the store themselves, and that was not measured again.
 
+**With both changes,** a site was repaired in 68 s, and the host of a replica in 67 s, while `backup --interval-s 40` wrote four snapshots. No loss or restart left a gap over 0.83 s, but the site's return left 2.9 s.
+**Their read-back is incomplete.** It reads all 66 gateways at once, and 13 and 7 of those were still refused after 30 s, because 16 scans were waiting. The others lacked nothing. Two earlier runs of that size had needed 10 and 24 s for all.
+The shared disk took up to 1.3 s for a sync meanwhile; whether that or a change of the scans is the cause was not found.
+
 ## What remains
 
+- Repeat `lose_site` and `lose_host` with `--bus-count 400` on a quiet machine, for the read-back above.
+- Moving members back leaves gaps of 1.1 to 2.9 s. The cause is not known; all shards and etcd move within seconds of each other.
 - **Nothing was run at full size.** A spare is a member within seconds, but copies its shard's history at the pace of the disk budget. An added worker's first attempt builds the structures of areas that moved, unless idle time has sufficed.
 - A survivor that restarts in the 60 s before the repair stops its shard's reads until the lost member returns or a person gives it up ([Q4](bugs/Q4-absent-replica-stopped-everything.md)).
 - The other roles have standbys, but no spares. After a loss, the history or what-if role can be left with one node.
