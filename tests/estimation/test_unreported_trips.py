@@ -2,14 +2,19 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
 
 from benchmarks.replay.instances import replay_instance
 from benchmarks.replay.pipeline import START_US, PipelineOptions
 from gridtwin.estimation.checkpoints import Section, read_section
+from gridtwin.estimation.explanations.disputes import DISPUTE_DTYPE
+from gridtwin.estimation.parameters import STEP_MEMORY_US
 from gridtwin.history.estimator import split_state
+from gridtwin.model.catalog import get_sensor_keys
 from gridtwin.simulator.instances import NETWORKS, InstanceSpace, create_instance
 from gridtwin.verification.false_values import ErrorFinder
+from tests.estimation.timeline import Timeline, create_ring_system
 
 ANY_FAULTS = InstanceSpace(networks=NETWORKS["held_out"])
 FROZEN_GATEWAY = InstanceSpace(["frozen_with_noise"], [1], NETWORKS["held_out"])
@@ -161,3 +166,16 @@ async def test_a_tripped_branch_with_stuck_statuses_is_not_shown_closed(seed):
 )
 async def test_a_doubt_outlasts_the_steps_that_began_it(seed, space):
     assert_no_wrong_answers(await replay_seed(seed, replace(space, observation_s=25.0)))
+
+
+def test_one_large_step_ends_a_dispute():
+    timeline = Timeline(create_ring_system())
+    timeline.advance(2)
+    explainer, sensor = timeline.estimator.get_area(0).explainer, np.flatnonzero(timeline.sensor_ids == "p10")
+    key, now_us = get_sensor_keys(timeline.system, sensor).item(), timeline.as_of_us
+    explainer.adopt_disputes(np.array([(key, now_us, now_us, STEP_MEMORY_US)], DISPUTE_DTYPE).tobytes())
+    timeline.advance(1)
+    assert explainer.encode_disputes()
+    timeline.filters["p10"] = lambda value: value + 20
+    timeline.advance(2)
+    assert not explainer.encode_disputes()

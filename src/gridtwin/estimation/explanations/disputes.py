@@ -140,8 +140,7 @@ class DisputeTracker:
         return np.asarray(is_later & (not event_us <= self._changed_at_us.get(gateway, 0) <= as_of_us))
 
     def _clear_changed_gateways(self, hypotheses: Hypotheses, as_of_us: int) -> None:
-        """End the disputes whose gateways have operated a breaker since, or two of whose readings have moved."""
-        ends = hypotheses.evidence.ends
+        """End the disputes whose gateways have shown a change since, or two of whose readings have drifted."""
         for gateway, dispute in [*self.disputes.items()]:
             earlier, readings = dispute.readings, hypotheses.evidence.readings[hypotheses.gateways == gateway]
             if len(earlier) != len(readings):  # The region has another size.
@@ -150,7 +149,7 @@ class DisputeTracker:
             is_raw = earlier["shift_variance"] + readings["shift_variance"] == 0
             has_moved = np.count_nonzero(is_raw & ((readings["value"] - earlier["value"]) ** 2 > limits)) > 1
             age_us = min(as_of_us - dispute.first_us, NO_AGE_US)
-            if has_moved or (ends["change_age_us"][ends["gateway"] == gateway] < age_us).any():
+            if has_moved or _get_change_age(hypotheses, gateway) < age_us:
                 self._changed_at_us[gateway] = as_of_us
                 del self.disputes[gateway]
             elif as_of_us < dispute.last_us or len(readings) == 0:
