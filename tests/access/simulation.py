@@ -63,7 +63,7 @@ class Link:
 
 class CheckedLink(CheckedStore):
     def __init__(self, world, link):
-        self._world, self.unchecked = world, link
+        self._world, self.unchecked, self.polled = world, link, link
 
     async def get(self, key):
         if self._world.is_store_lost:
