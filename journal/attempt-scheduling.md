@@ -86,7 +86,9 @@ CPU in ms for one attempt of one shard at the storm's rate (350,000 sensors, 8 r
 - Skipping areas without a flagged reading took the exclusion from 1.8 to 0.45 ms. Inlining the helpers, and unsigned indices in the fusion, changed nothing measurable, and were dropped.
 - Applying is the decoding of bit-packed runs, about 23 ns each. A batch is decoded once on each replica, once for steps, and again for each as-of time inside it.
 - An area's encoding went from 127 to 90 µs with the same bytes, by varints without branches and sigma codes from the exponent's bits. A third of the rest is zstd. One kernel call for all areas would save about 0.05 ms for each worker.
-- Scheduler slices of 0.5 ms for all live nodes gave a p99 of 227 and 225 ms against 236 and 544, but the last had a disk stall, and no node waited for a core. It needs a full machine.
+- On a running worker with 15 areas, an attempt spends 2.1 ms encoding, 1.6 in all RPC messages and 0.25 decoding frames, against 7 loading them. Checkpoints are 12 to 15% of a part's bytes and cost
+  no call of their own, so they stay in every part.
+- Scheduler slices of 0.5 ms for all live nodes gained nothing beyond noise, on 5 cores and in the full storm.
 
 ## What remains
 

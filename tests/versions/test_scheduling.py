@@ -28,24 +28,31 @@ def list_ages_s(world, start_s, end_s):
     return [time_s + 1 - manifest.as_of_us / 1e6 for time_s, manifest in world.commits if start_s < time_s < end_s]
 
 
-def test_a_step_shows_one_attempt_after_its_last_flush_whenever_it_happens():
+def simulate_steps(configure_world, step_count, pause_range_s):
+    """Return the world, and the longest time from a step to the commit of its first version."""
     step_times_us = []
 
     async def run_scenario(world):
         world.is_storm = False
-        set_watermark(world, lambda clock_us: clock_us - LAG_US)
-        await asyncio.sleep(2)
-        for _ in range(100):
+        configure_world(world)
+        await asyncio.sleep(3)
+        for _ in range(step_count):
             step_times_us.append(world.get_clock_us())
             await asyncio.sleep(0.035)
             world.step_times_us.append(step_times_us[-1])
-            await asyncio.sleep(world.generator.uniform(0.2, 0.9))
+            await asyncio.sleep(world.generator.uniform(*pause_range_s))
 
     world = run_simulation(run_scenario, 0)
     check_safety(world)
-    for step_us in step_times_us:
-        time_s = next(time_s for time_s, manifest in world.commits if manifest.as_of_us >= step_us)
-        assert time_s + 1 - step_us / 1e6 < LAG_US / 1e6 + 0.03 + 0.03
+    return world, max(
+        next(time_s for time_s, manifest in world.commits if manifest.as_of_us >= step_us) + 1 - step_us / 1e6
+        for step_us in step_times_us
+    )
+
+
+def test_a_step_shows_one_attempt_after_its_last_flush_whenever_it_happens():
+    world, delay_s = simulate_steps(lambda world: set_watermark(world, lambda now_us: now_us - LAG_US), 100, (0.2, 0.9))
+    assert delay_s < LAG_US / 1e6 + 0.03 + 0.03
     assert not {manifest.as_of_us for time_s, manifest in world.commits if time_s > 2} & world.incomplete_times_us
     assert len(world.commits) < 8 * world.end_time_s
 
@@ -134,20 +141,10 @@ def test_a_new_leader_requests_no_time_that_replicas_have_passed():
 
 def test_a_step_fetches_its_frames_while_a_periodic_attempt_is_being_solved():
     """Without the overlap, a step that arrives during the solve would take up to two solves and two fetches."""
-    step_times_us = []
 
-    async def run_scenario(world):
-        world.is_storm, world.frame_delay_s, world.solve_duration_s = False, 0.1, dict.fromkeys(WORKERS, 0.15)
-        await asyncio.sleep(3)
-        for _ in range(40):
-            step_times_us.append(world.get_clock_us())
-            await asyncio.sleep(0.035)
-            world.step_times_us.append(step_times_us[-1])
-            await asyncio.sleep(world.generator.uniform(1.0, 1.3))
+    def configure_world(world):
+        world.frame_delay_s, world.solve_duration_s = 0.1, dict.fromkeys(WORKERS, 0.15)
 
-    world = run_simulation(run_scenario, 0)
-    check_safety(world)
+    world, delay_s = simulate_steps(configure_world, 40, (1.0, 1.3))
+    assert delay_s < 0.06 + 0.1 + 2 * 0.15 + 0.03
     assert {len(manifest.parts) for time_s, manifest in world.commits if time_s > 2} == {len(WORKERS)}
-    for step_us in step_times_us:
-        time_s = next(time_s for time_s, manifest in world.commits if manifest.as_of_us >= step_us)
-        assert time_s + 1 - step_us / 1e6 < 0.06 + 0.1 + 2 * 0.15 + 0.03
