@@ -66,3 +66,7 @@ their storm, so the comparison favours them.
 | Tag `baseline` (one run, not alternated) | | | | 315 / 523 |
 
 By the worst of three runs, p99 did not improve. The medians did, and so did what-if p95 (9 to 26 s before) and history p95 (2.2 to 5.9 s).
+
+## The estimator's attempt in 0.5.0
+
+[stage-kernels](stage-kernels.md) has the bound of each part of an attempt, 14 ms in all for one of 8 workers, beside the 47 ms that it takes on a full machine.
