@@ -7,7 +7,7 @@ replica at random, so a shard wrote 150 entries a second, each with ten events o
 4 s late, because they all shook hands at once.
 
 Figures are from `experiments/log_shard`: one shard with 1,500 gateways and 5M readings/s, on 5 cores of a virtual machine with a load average of
-40 to 90. Equal runs differ by 10%, and by far more in their tails. The full storm was not measured here.
+40 to 90. Equal runs differ by 10%, and by far more in their tails. A full storm with most of these changes still had 8.5 to 9.2 cores of log nodes, on a saturated machine: the saving has not shown there.
 
 ## Roofline
 
@@ -40,7 +40,7 @@ wakes with cold caches. So the cost of a message follows the code that it touche
 |---|---|
 | One writer, and idle nodes that sleep | 1.15 to 1.25 cores in five runs on free cores. With gateways of 0.4.0, which stay spread, the same nodes took 1.33; the earlier commit took 1.34 to 1.42 in four runs on contended cores. Context switches fell from 3,800 to 1,700 a second. |
 | Standby connections | With TLS and a paused writer, 99% of 750 gateways were at most 405 ms late. Before, a shard of 1,500 stayed over 10 s late on these cores. |
-| Replay on two replicas, with a minimum of 450,000 readings/s each | 24M readings in a run against 12M for 0.4.0, one run each. Acknowledgement p99 was 76 ms against 44 without replay; the allowed delay was then lowered from 15 to 10 ms. |
+| Replay on two replicas, with a minimum of 450,000 readings/s each | 24M readings in a run against 12M for 0.4.0, one run each. That was with a looser limit on the delay than [today's](#replay). |
 | Shortcuts for the usual batch in `GatewayClient`, and no ticks while it is idle | The gateways' processes: 1.68 to 1.41 cores |
 | The simulator's kernels without reference counts, and with a prefetch | 62 to 48 ns for each reading, with identical bytes. That is no gain of the product. |
 | Fewer calls and copies for each RPC message and batch | Within the noise |
@@ -59,6 +59,27 @@ A whole cluster of 500 gateways (`writer_faults.toml`), with the 99th percentile
 | Killed and restarted | 169 | 145, 200; **7,625** in a run in which the host withheld 2.9 cores |
 
 No run had a violation. The longest gap between versions was 490 ms, and 4 s in that disturbed run.
+
+## Replay
+
+`eighth_storm.toml` with a backlog from second 22, one run each. A p99 of 22 s of it is nearly a maximum.
+
+| Allowed addition to a live commit; to a version's, ms | Readings/s | p99 freshness with / without replay, ms | Cores withheld by the host |
+|---|---|---|---|
+| 6 to 10; 10 to 20 | 3.0M | 312 / 223 | 0.6 |
+| 3 to 5; 5 to 10 (chosen) | 1.8M | 212 / 202 | 0.2 |
+| The same | 0.45M | 1,414 / 183 | 3.3 |
+
+Release 0.4.0 replayed about 1.2M readings/s in `replay.toml`, which has twice the live traffic, so the two rates are not comparable.
+
+## The highest rate of one shard
+
+| Offered, readings/s | Writers | Cores | Acknowledgement p99, ms |
+|---|---|---|---|
+| 5M | 1 | 1.15 | 42 |
+| 10M | 1, at a load of 0.77 | 1.55 | 63 |
+| 15M | 2 | 1.84 | 79, after some refusals in the warm-up |
+| 24M | 3 | 1.50 | Overloaded, at 11M. The gateways and the host left the nodes too little CPU, so this is not the shard's limit. |
 
 ## What failed
 
@@ -104,5 +125,5 @@ right one behind a downlink of 1.6 s. The node's round trip is the same too.
 
 - A writer's event loop is the limit of one stream: 0.55 of a core in the storm, and about 0.9 with TLS. A tenth is its standby table, in steps of 3 ms.
 - Reading and acknowledging in compiled code gained 5% in a prototype without TLS, and 3% with it.
-- Replay's effect on freshness was not measured.
+- The bytes written are unchanged, at 13.5 for each reading.
 - A follower has few votes on the cluster clock. Three wrong gateways that agree can make it refuse them; they then use another replica.

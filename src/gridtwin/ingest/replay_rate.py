@@ -46,7 +46,7 @@ class ReplayRate:
         self.load = 0.0
         self._delays_s: list[float] = []
         self._publication_delay_s = 0.0
-        self._live_limit, self._publication_limit = _DelayLimit(0.006, 0.01), _DelayLimit(0.01, 0.02)
+        self._live_limit, self._publication_limit = _DelayLimit(0.003, 0.005), _DelayLimit(0.005, 0.01)
 
     def record_live_delay(self, delay_s: float) -> None:
         """`delay_s` runs from the scheduled time of a live group commit to its acknowledgement."""
