@@ -149,6 +149,33 @@ def test_a_station_that_refuses_or_ignores_an_interrogation_is_voided(is_refused
     assert rtu.get_value("cb") is None
 
 
+def test_stations_that_ignore_their_interrogations_are_all_voided_within_5_s():
+    stations = range(1, 8)
+    rtu = Rtu([f"cb-{station},g,1,{station}" for station in stations])
+
+    def answer_requests(output, live_stations):
+        while output:
+            frame, output = output[: 2 + output[1]], output[2 + output[1] :]
+            if frame == TEST_ACTIVATION:
+                output += rtu.receive_data(TEST_CONFIRMATION)
+            elif len(frame) > 6 and frame[10] in live_stations:
+                output += rtu.send_asdu(3, b"\x02", station=frame[10]) + rtu.end_interrogation(frame[10])
+            elif len(frame) > 6:
+                rtu.acknowledgement += 1
+                output += rtu.receive_data(struct.pack("<BBHH", 0x68, 4, 1, rtu.acknowledgement << 1))
+
+    def list_trusted_stations():
+        return [station for station in stations if rtu.get_value(f"cb-{station}")]
+
+    rtu.send_asdu(3, b"\x02")
+    answer_requests(rtu.end_interrogation(), stations)
+    assert list_trusted_stations() == list(stations)
+    for live_stations, tick_count, expected in (([1, 7], 23, [1]), ([1, 7], 70, [1, 7]), ([1], 23, [1])):
+        for _ in range(tick_count):
+            answer_requests(rtu.advance_time(0.2), live_stations)
+        assert list_trusted_stations() == expected
+
+
 def test_data_does_not_replace_the_answer_to_a_test_frame():
     rtu = Rtu()
     assert rtu.receive_data(TEST_ACTIVATION) == TEST_CONFIRMATION

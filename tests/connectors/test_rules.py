@@ -27,11 +27,11 @@ class Station(Connection):
         super().__init__(Iec104Device(name="d", host="h", **options), rows, columns)
         self.now_us += 100_000_000
 
-    def send_sample(self, address, value, age_s=None, quality=0, flags=0, kind=None):
+    def send_sample(self, address, value, age_s=None, quality=0, flags=0, kind=None, station=1):
         self.now_us += 1000
         kind = (SampleKind.DOUBLE if address == BREAKER else SampleKind.ANALOG) if kind is None else kind
         time_us, flags = self.now_us - round((age_s or 0) * 1e6), flags | (0 if age_s is None else HAS_TIME)
-        SAMPLES[0] = create_key(1, address), time_us, value, kind, quality, flags
+        SAMPLES[0] = create_key(station, address), time_us, value, kind, quality, flags
         self.points.add_samples(1)
         return time_us
 
@@ -126,7 +126,11 @@ def test_a_flag_applies_at_once_whatever_its_time(station):
     assert [reading.quality for reading in station.list_readings("cb") if reading.time_us == time_us] == [0]
 
 
-def test_repeated_old_times_refresh_nothing_and_void_the_breakers(station):
+@pytest.mark.parametrize("options", [{"rows": ["cb,g,1", "p,g,2", "q,other,3"]}, {"max_unchanged_s": 4}])
+def test_old_times_that_a_front_end_repeats_refresh_nothing_and_void_the_breakers(options):
+    station = Station(**options)
+    station.send_snapshot({BREAKER: CLOSED, POWER: 50})
+    station.wait(1)
     time_us = station.send_sample(POWER, 51, age_s=0)
     for _ in range(3):
         station.wait(1.5)
@@ -144,6 +148,53 @@ def test_a_front_end_that_repeats_one_station_without_times_loses_only_that_gate
         station.wait(2)
         station.send_snapshot({BREAKER: CLOSED, POWER: 50, 3: step})
     assert [station.get_value(name) for name in ("cb", "p", "q")] == [None, None, 16]
+
+
+def test_an_outstation_may_date_steady_values_by_their_last_change():
+    station = Station()
+    for value, time_us in ((50, station.now_us - 3_600_000_000), (51, None)):
+        time_us = time_us or station.send_sample(POWER, value, age_s=0)
+        for _ in range(40):
+            station.send_snapshot({BREAKER: CLOSED, POWER: value}, time_us)
+            station.wait(2)
+            assert (station.get_value("cb"), station.get_value("p")) == (CLOSED, value)
+            assert station.get_newest("p").time_us > station.now_us - 2_100_000
+
+
+def test_values_that_an_outstation_delivers_late_are_not_present_ones():
+    station = Station()
+    station.send_snapshot({POWER: 49}, station.now_us - 20_000_000)
+    for step in range(30):
+        station.wait(2)
+        station.send_snapshot({POWER: 50 + step // 3}, station.now_us - 20_000_000 - step % 3 * 2_003_000)
+        assert station.get_value("p") is None
+
+
+@pytest.mark.parametrize("has_times", [True, False])
+@pytest.mark.parametrize("rows", [["cb,g,1", "p,g,2"], ["cb,g,1", "p,g,2", "q,other,3"]])
+@pytest.mark.parametrize(("last_value", "expected"), [(49, None), (0, CLOSED)])
+def test_a_station_whose_continuous_values_stop_is_frozen_within_5_s(has_times, rows, last_value, expected):
+    station = Station(rows)
+    for value in [*range(50, 57), last_value]:
+        station.wait(2)
+        time_us = station.now_us if has_times else None
+        station.send_snapshot({BREAKER: CLOSED, POWER: value}, time_us)
+    for _ in range(3):
+        assert station.get_value("cb") == CLOSED
+        station.wait(1.5)
+        station.send_snapshot({BREAKER: CLOSED, POWER: last_value}, time_us)
+    assert station.get_value("cb") == (None if has_times and len(rows) > 2 else expected)
+
+
+def test_a_live_station_does_not_hide_a_frozen_one_of_the_same_gateway():
+    rows = ["cb,g,1,1", "p,g,2,1", "cb-live,g,1,2", "p-live,g,2,2", "cb-alone,g,1,3"]
+    station = Station(rows, "sensor_id,gateway_id,address,station")
+    for step in range(17):
+        for address, value in ((1, 50), (2, step), (3, 0)):
+            station.send_sample(BREAKER, CLOSED, flags=IS_POLLED, station=address)
+            station.send_sample(POWER, value, flags=IS_POLLED, station=address)
+        station.wait(2)
+    assert [station.get_value(name) for name in ("cb", "cb-live", "cb-alone")] == [None, CLOSED, None]
 
 
 def test_a_point_that_is_no_longer_sent_is_voided():

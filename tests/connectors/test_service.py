@@ -106,6 +106,24 @@ async def test_a_gap_of_the_client_makes_the_device_report_again(shard):
         assert shard.read_readings("cb-change")["quality"].any()
 
 
+async def test_an_event_that_the_device_has_handed_over_outlasts_a_crash(shard, monkeypatch):
+    async with run_front_end(shard) as (service, outstation):
+        await wait_for_position(shard, "cb-change", CLOSED)
+        monkeypatch.setattr(service._queues, "take_readings", lambda _: None)  # The process ends before a flush.
+        outstation.publish_values(1, np.array([0]), OPEN, trip_us := get_system_time_us())
+        await wait_until(lambda: service.readers[0].points.points["value"][0] == OPEN)
+        files = {path: path.read_bytes() for path in shard.spool_directory.glob("*.events")}
+    assert OPEN not in shard.read_values("cb-change")
+    for path, content in files.items():
+        path.write_bytes(content)
+    async with run_front_end(shard):
+        await wait_until(lambda: OPEN in shard.read_values("cb-change"))
+        await wait_for_position(shard, "cb-change", CLOSED)
+    readings = shard.read_readings("cb-change")
+    trusted = readings[(readings["value"] == OPEN) & (readings["quality"] == 0)]
+    assert trusted["event_time_us"].tolist() == [trip_us // 1000 * 1000]
+
+
 async def test_a_sensor_of_another_gateway_is_refused_at_the_start(shard):
     with pytest.raises(InvalidInputError, match="gateway_id='gw-a': sensor_id='cb-second'"):
         async with run_front_end(shard, POINTS.replace("gw-b", "gw-a")):

@@ -7,6 +7,7 @@ import numpy as np
 from gridtwin.arrays import RecordArray
 from gridtwin.connectors import rules
 from gridtwin.connectors.config import Device
+from gridtwin.connectors.event_log import EventLog, compute_device_id
 from gridtwin.connectors.point_list import PointList
 from gridtwin.connectors.queues import ReadingQueues
 from gridtwin.connectors.samples import ALL_STATIONS, HAS_TIME, SAMPLES, STATION_SHIFT
@@ -15,9 +16,9 @@ from gridtwin.model.sensors import Quality
 from gridtwin.model.times import get_system_time_us
 
 DEFAULT_MAX_UNCHANGED_S = 30.0
-"""Applies to a link that feeds several gateways: that it answers says nothing about the stations behind it."""
+"""Applies to a front end, a link with several stations or gateways: that it answers says nothing about them."""
 DEFAULT_MAX_STALE_S = 4.0
-"""Applies where the device's own times show that its values are old."""
+"""Applies where the device's own times show that its values are old, or where they had changed continuously."""
 MAX_DURATION_S = 1e9
 
 
@@ -38,9 +39,15 @@ class DevicePoints:
         for name in ("scale", "offset", "is_inverted", "gateway_index"):
             self.points[name] = getattr(point_list, name)[rows]
         self.points["quality"], self.points["good_value"] = Quality.COMMUNICATION_LOST, np.nan
-        self.gateway_indices, self.points["group_index"] = np.unique(self.points["gateway_index"], return_inverse=True)
-        self.groups: RecordArray = np.zeros(len(self.gateway_indices), rules.GROUP_DTYPE)
+        self.gateway_indices = np.unique(self.points["gateway_index"])
+        group_keys = self.keys >> STATION_SHIFT << 32 | self.points["gateway_index"]
+        group_keys, self.points["group_index"] = np.unique(group_keys, return_inverse=True)
+        self.groups: RecordArray = np.zeros(len(group_keys), rules.GROUP_DTYPE)
+        self.groups["station"], self.groups["gateway_index"] = np.divmod(group_keys, 1 << 32)
+        self.groups["is_outstation"] = len(self.groups) == 1 and device.max_unchanged_s in (None, np.inf)
         self.outcome_counts = np.zeros(len(rules.OUTCOMES), np.int64)
+        self.device_id = compute_device_id(device.name)
+        self.event_log: EventLog | None = None
         self.loss_count = 0
         self.needs_snapshot = False
         stations, starts, counts = np.unique(self.keys >> STATION_SHIFT, return_index=True, return_counts=True)
@@ -59,6 +66,12 @@ class DevicePoints:
         self._max_unconfirmed_us = round(device.get_max_unconfirmed_s() * 1e6)
 
     def add_samples(self, count: int) -> None:
+        now_us = self._clock()
+        if self.event_log is not None:
+            self.event_log.add_events(self.device_id, count, now_us)
+        self.apply_samples(count, now_us)
+
+    def apply_samples(self, count: int, now_us: int) -> None:
         queues = self._queues
         queues.reserve_entries(count * self._max_readings_per_sample)
         self.needs_snapshot |= rules.apply_samples(
@@ -72,7 +85,7 @@ class DevicePoints:
             SAMPLES,
             count,
             self._flag_mask,
-            self._clock(),
+            now_us,
         )
 
     def begin_snapshot(self, station: int) -> None:

@@ -52,6 +52,8 @@ class Iec104Session:
         """Of the frames that the device has not acknowledged."""
         self._schedule = SnapshotSchedule(device.poll_interval_s)
         self._due_stations: deque[int] = deque()
+        self._unconfirmed_stations = dict.fromkeys(self._stations)
+        """Those whose points need no interrogation in time, since they are void. They come last, in this order."""
         self._interrogation_times_us: dict[int, int] = {}
         """By station, when its running interrogation was last heard of."""
 
@@ -69,6 +71,7 @@ class Iec104Session:
         for station, time_us in list(self._interrogation_times_us.items()):
             if now_us > time_us + self._timeout_us:
                 self._finish_interrogation(station)
+                self._end_cycle(station, now_us)
         self._start_interrogations(now_us)
         self._acknowledge_frames(1)
 
@@ -152,12 +155,25 @@ class Iec104Session:
 
     def _finish_interrogation(self, station: int) -> None:
         del self._interrogation_times_us[station]
+        self._unconfirmed_stations.pop(station, None)
         self._sink.finish_snapshot(station)
+
+    def _end_cycle(self, silent_station: int, now_us: int) -> None:
+        """Void the stations that are now overdue. If each silent one took its timeout, the last would stay trusted."""
+        for station in self._due_stations:
+            if station not in self._unconfirmed_stations:
+                self._sink.declare_loss(station, Quality.COMMUNICATION_LOST, now_us - self.confirmed_us)
+        overdue_stations = dict.fromkeys(self._due_stations)
+        self._unconfirmed_stations = overdue_stations | self._unconfirmed_stations | {silent_station: None}
+        if self._due_stations:
+            self.request_snapshot()
+        self._due_stations.clear()
 
     def _start_interrogations(self, now_us: int) -> None:
         due, running = self._due_stations, self._interrogation_times_us
         if self._is_started and not due and not running and self._schedule.take_turn(now_us):
-            due.extend(self._stations)
+            due.extend(station for station in self._stations if station not in self._unconfirmed_stations)
+            due.extend(self._unconfirmed_stations)
         while due and len(running) < self._device.max_interrogation_count and len(self._send_times_us) < SEND_WINDOW:
             station = due.popleft()
             running[station] = now_us

@@ -5,6 +5,7 @@ a flagged reading at the present time, as soon as its last reading may no longer
 
 1. Each reading comes from a sample. Nothing is repeated on a timer.
 2. A polled value counts from its arrival, unless it is an analog value with a time: that counts from its time.
+   From an outstation, an old time is that of the last change, unless the point is *continuous* or its changes are late.
 3. An event is the present value only if it is recent, its point's newest, and later than the last loss of events.
    Any other is history. It is stored at its own time, and voids the point if it contradicts the present value.
 4. A position in history proves nothing about any later time.
@@ -13,8 +14,9 @@ a flagged reading at the present time, as soon as its last reading may no longer
 6. A polled value that contradicts an event that came after the request, or a newer event, voids the point.
 7. A loss of events voids the points from the last time at which the device was known to be complete.
 8. A point is voided if a snapshot omits it, or if nothing has confirmed it for a time.
-9. A group, the points of one gateway on one link, is frozen and flagged if none of its values has changed for a time,
-   or if it repeats analog values with old times and sends nothing recent.
+9. A group, the points of one station and gateway on one link, is frozen and flagged if none of its values has changed
+   for a time, which is short if one was continuous, or if it repeats stale analog values and sends nothing recent.
+   A group without analog values is frozen with any other of its station or gateway.
 """
 
 import numpy as np
@@ -35,6 +37,11 @@ MIN_REPEAT_INTERVAL_US = 1_000_000
 """An unchanged position is forwarded at most this often, which still keeps a periodic breaker sensor fresh."""
 ON_CHANGE_REPEAT_INTERVAL_US = 30_000_000
 """The same for a position that the client repeats by itself. It only restores one that the client has flagged."""
+MIN_CONTINUOUS_US = 10_000_000
+"""An analog point is continuous if it has changed for this long, at intervals of at most MAX_EVENT_AGE_US.
+
+It then has no deadband that would explain a constant value. An exact 0 is never continuous: devices clamp small values.
+"""
 MAX_READINGS_PER_SAMPLE = 3
 MAX_READINGS_PER_VOID = 2
 
@@ -48,6 +55,8 @@ POINT_DTYPE = np.dtype(
         ("newest_us", "<i8"),
         ("event_value", "<f8"),  # With `event_quality`, of the last event. It counts only with `has_event`.
         ("good_value", "<f8"),  # Of the last sample without a quality flag.
+        ("continuous_from_us", "<i8"),  # With `changed_us`, the last series of changes without a long interval.
+        ("changed_us", "<i8"),
         ("confirmed_us", "<i8"),
         ("requested_us", "<i8"),  # Of the last snapshot.
         ("loss_us", "<i8"),  # Events before this time may be missing.
@@ -61,6 +70,8 @@ POINT_DTYPE = np.dtype(
         ("is_repeated", "?"),  # By the client.
         ("is_inverted", "?"),
         ("is_discrete", "?"),  # By its last sample.
+        ("is_continuous", "?"),
+        ("is_delayed", "?"),  # An earlier sample should have had its change, and no change was recent since.
         ("is_polled", "?"),  # A snapshot has contained it.
         ("has_event", "?"),  # Since `requested_us`.
         ("has_snapshot", "?"),  # Since `loss_us`.
@@ -73,6 +84,11 @@ GROUP_DTYPE = np.dtype(
         ("max_stale_us", "<i8"),
         ("changed_us", "<i8"),
         ("fresh_us", "<i8"),  # The newest time of a recent sample, or the arrival of a change without one.
+        ("continuous_count", "<i4"),
+        ("gateway_index", "<i4"),
+        ("station", "<i4"),
+        ("is_outstation", "?"),  # The device measures these points itself.
+        ("has_frozen_sibling", "?"),
         ("has_analog", "?"),
         ("has_stale_analog", "?"),  # Since `fresh_us`.
         ("was_frozen", "?"),  # At the last `expire_points`.
@@ -107,8 +123,20 @@ def convert_value(point: Record, kind: int, value: float) -> float:
 
 @compile_inline_kernel
 def _is_frozen(group: Record, now_us: int) -> bool:
-    is_unchanged = group["has_analog"] and 0 < group["changed_us"] < now_us - group["max_unchanged_us"]
+    if not group["has_analog"]:
+        return bool(group["has_frozen_sibling"])
+    max_unchanged_us = group["max_stale_us"] if group["continuous_count"] else group["max_unchanged_us"]
+    is_unchanged = 0 < group["changed_us"] < now_us - max_unchanged_us
     return bool(is_unchanged or (group["has_stale_analog"] and group["fresh_us"] < now_us - group["max_stale_us"]))
+
+
+@compile_inline_kernel
+def _record_analog_change(point: Record, group: Record, raw_value: float, now_us: int) -> None:
+    if point["changed_us"] < now_us - MAX_EVENT_AGE_US or raw_value == 0:
+        point["continuous_from_us"] = now_us
+    is_continuous = point["continuous_from_us"] <= now_us - MIN_CONTINUOUS_US
+    group["continuous_count"] += np.int64(is_continuous) - np.int64(point["is_continuous"])
+    point["changed_us"], point["is_continuous"] = now_us, is_continuous
 
 
 @compile_inline_kernel
@@ -166,12 +194,20 @@ def _apply_sample(
     group["has_analog"] |= not is_discrete
     is_timed = flags & HAS_TIME != 0 and time_us != 0
     is_recent = is_timed and now_us - MAX_EVENT_AGE_US <= time_us <= now_us + MAX_LEAD_US
+    is_steady = False
     if not quality:
         has_changed = value != point["good_value"]
+        if has_changed and not is_discrete:
+            _record_analog_change(point, group, sample["value"], now_us)
+            is_overdue = point["has_snapshot"] and time_us < point["confirmed_us"] - MAX_EVENT_AGE_US
+            point["is_delayed"] = is_timed and not is_recent and (is_overdue or point["is_delayed"])
+        if group["is_outstation"] and flags & IS_POLLED and not (point["is_continuous"] or point["is_delayed"]):
+            is_old = point["newest_us"] < time_us < now_us - MAX_EVENT_AGE_US
+            is_steady = is_timed and (is_old or time_us == point["newest_us"])  # Rule 2.
         if (is_recent and time_us > group["fresh_us"]) or (not is_timed and has_changed and not is_discrete):
             group["fresh_us"], group["has_stale_analog"] = time_us if is_timed else now_us, False
         elif is_timed and not is_recent and not is_discrete and (flags & IS_POLLED or time_us == point["newest_us"]):
-            group["has_stale_analog"] = True
+            group["has_stale_analog"] |= not is_steady
         if has_changed:
             point["good_value"], group["changed_us"] = value, now_us
     frozen_flag = _QUESTIONABLE if _is_frozen(group, now_us) else 0
@@ -186,7 +222,7 @@ def _apply_sample(
                 return CONTRADICTORY, not is_outdated
             if point["has_event"] and not is_discrete and not point["quality"]:
                 return UNCHANGED, False  # The event may be the newer one.
-        if is_discrete or quality or not is_timed:
+        if is_discrete or quality or is_steady or not is_timed:
             return _forward_sample(entries, lists, point, now_us, value, quality | frozen_flag), False
 
     is_same_time, is_newest = time_us == point["newest_us"], time_us >= point["newest_us"]
@@ -303,6 +339,11 @@ def expire_points(
     """Rules 8 and 9. Return whether a group has frozen since the last call, and whether one has recovered."""
     has_frozen = has_recovered = False
     for group in groups:
+        group["has_frozen_sibling"] = False
+        for row in range(0 if group["has_analog"] else len(groups)):
+            other = groups[row]
+            if other["gateway_index"] == group["gateway_index"] or other["station"] == group["station"]:
+                group["has_frozen_sibling"] |= other["has_analog"] and _is_frozen(other, now_us)
         was_frozen, group["was_frozen"] = group["was_frozen"], _is_frozen(group, now_us)
         has_frozen |= group["was_frozen"] and not was_frozen
         has_recovered |= was_frozen and not group["was_frozen"]

@@ -15,15 +15,17 @@ import uvloop
 
 from gridtwin.client.gateway import GatewayClient
 from gridtwin.connectors import rules
-from gridtwin.connectors.config import Device, GatewayConfig, load_gateway_config
+from gridtwin.connectors.config import Device, GatewayConfig, PolledDevice, load_gateway_config
 from gridtwin.connectors.device_points import DevicePoints
+from gridtwin.connectors.event_log import RELEASE_INTERVAL_S, EventLog
 from gridtwin.connectors.link import Link
 from gridtwin.connectors.metrics import serve_metrics
 from gridtwin.connectors.point_list import PointList, read_point_list
 from gridtwin.connectors.queues import QueuedReadings, ReadingQueues
-from gridtwin.connectors.samples import Session
+from gridtwin.connectors.samples import ALL_STATIONS, Session
 from gridtwin.connectors.warmup import warm_up_kernels
 from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.model.sensors import Quality
 from gridtwin.protocol.batch import Batch
 from gridtwin.runtime.logs import configure_logging
 from gridtwin.runtime.process import freeze_heap, raise_open_file_limit
@@ -71,7 +73,8 @@ class DeviceReader:
         if self._tick_count % EXPIRY_TICK_COUNT:
             return
         if points.expire_points():
-            gateway_ids = [self._gateway_ids[index] for index in points.gateway_indices[points.groups["was_frozen"]]]
+            indices = np.unique(points.groups["gateway_index"][points.groups["was_frozen"]])
+            gateway_ids = [self._gateway_ids[index] for index in indices]
             logger.warning("values_frozen", device=name, gateway_ids=gateway_ids[:10], option="max_unchanged_s")
         count = points.outcome_counts.item(rules.MISTIMED) + points.outcome_counts.item(rules.LATE)
         if self._tick_count < SETTLING_TICK_COUNT:
@@ -183,9 +186,11 @@ class GatewayService:
     @contextlib.asynccontextmanager
     async def run(self) -> AsyncIterator[None]:
         """Read the devices while the context lasts. At its end every point is voided, and the rest is spooled."""
-        tasks = []
+        tasks, event_log = [], None
         try:
             await self._start_gateways()
+            if (event_log := self._recover_events()) is not None:
+                tasks.append(asyncio.create_task(self._release_events(event_log)))
             for index, reader in enumerate(self.readers):
                 tasks.append(asyncio.create_task(self._run_link(reader.link, index * LINK_START_INTERVAL_S)))
             yield
@@ -196,6 +201,8 @@ class GatewayService:
             results = await asyncio.gather(*map(LogicalGateway.close, self.gateways), return_exceptions=True)
             if error := next(filter(None, results), None):
                 raise error
+            if event_log is not None:
+                event_log.release_all_events()
 
     async def log_cluster_errors(self) -> None:
         """Run until cancelled."""
@@ -207,6 +214,31 @@ class GatewayService:
             if error and error != logged_error:
                 logger.warning("cluster_unreachable", count=len(clients), gateway_id=clients[0].gateway_id, cause=error)
             logged_error = error
+
+    def _recover_events(self) -> EventLog | None:
+        """Open the event log, and report what a crash has left in it like buffered events. PMUs have no events."""
+        readers = (reader for reader in self.readers if isinstance(reader.link.device, PolledDevice))
+        if not (devices := {reader.points.device_id: reader.points for reader in readers}):
+            return None
+        event_log = EventLog(self._get_spool_path(self._point_list.gateway_ids[0], "events"))  # Its spool is locked.
+        for points in devices.values():
+            points.event_log = event_log
+            points.declare_loss(ALL_STATIONS, Quality.COMMUNICATION_LOST, 0)
+        for device_id, sample_count, received_us in event_log.load_events():
+            if device_id in devices:
+                devices[device_id].apply_samples(sample_count, received_us)
+        for points in devices.values():
+            points.declare_loss(ALL_STATIONS, Quality.COMMUNICATION_LOST, 0)
+        return event_log
+
+    async def _release_events(self, event_log: EventLog) -> None:
+        while True:
+            await asyncio.sleep(RELEASE_INTERVAL_S)
+            if not any(reader.blocked_gateway_ids for reader in self.readers):
+                event_log.release_old_events()
+
+    def _get_spool_path(self, gateway_id: str, suffix: str) -> Path:
+        return Path(self._config.spool_directory) / f"{quote(gateway_id, safe='')}.{suffix}"
 
     async def _run_link(self, link: Link, delay_s: float) -> None:
         await asyncio.sleep(delay_s)
@@ -236,7 +268,7 @@ class GatewayService:
             raise errors.exceptions[0] from None
 
     def _create_client(self, gateway_id: str, **callbacks: Any) -> GatewayClient:
-        spool_directory = Path(self._config.spool_directory) / f"{quote(gateway_id, safe='')}.gateway"
+        spool_directory = self._get_spool_path(gateway_id, "gateway")
         options = {"spool_directory": spool_directory, "flush_interval_s": self._config.flush_interval_s}
         return GatewayClient.from_profile(gateway_id, self._profiles[gateway_id], **options, **callbacks)
 
