@@ -44,6 +44,24 @@ design also left the breakers of such a station trusted while its analog values 
 **What cannot be decided.** A front end that repeats a dead station without a time or a flag equals a quiet station. After 30 s without any change the
 group is frozen; a shorter limit would make quiet stations with deadbands unknown. Until then only the estimator's tests protect.
 
+## What an independent test changed
+
+The page's steps worked as written. On a running cluster, a paused RTU, a paused gateway and a killed one each made the breakers unknown within 2.5 s.
+Six faults under default settings were found in the rules, each with a test that failed before:
+
+| Fault | Fix | Rejected |
+|---|---|---|
+| A steady value of c104 was unknown forever, and 4 s without a change voided its breakers. This replaces the remedy above. | On a link with one station and gateway, the old time of a polled value is its last change, unless the point was continuous or its changes come late | The same on every link: a front end's dead station would be fresh |
+| A station without times that stopped changing kept its breakers for 30 s, or forever if it was alone on its link | A point that has changed at least every 3 s for 10 s has no deadband, so 4 s without any change freezes its station | Continuity of the whole station: one with many deadbands has such series by chance. An exact 0 is excluded, or a feeder's trip would void its own breaker. |
+| A live station hid a frozen one of the same gateway | A group is a station and a gateway. One without analog values freezes with its siblings. | |
+| Each station that ignored its interrogation took 2 s, so the tenth stayed trusted for 22 s | A timeout voids the waiting stations and ends the cycle. Void stations are interrogated last. | Not waiting for the silent one: many devices refuse a second interrogation |
+| A silent PMU's points expired just before its link's timeout, so the loss was not dated back, and past states trusted its breakers for 2 s more | Expiry and omission void a position from its last confirmation | |
+| A crash lost events that the device had discarded | `event_log.py`: a memory-mapped ring buffer, written before the acknowledgement and replayed as buffered events | Acknowledging later limits the rate (above); a `write` for each read can block the loop |
+
+The first fix has a cost (D1): a front end with one station and gateway that is already frozen when the gateway starts, or has only values with deadbands,
+sends the same bytes as a steady outstation. `max_unchanged_s` selects the strict rule. A power loss can still lose events (D2): only a sync before
+each acknowledgement prevents that, and the window of 12 frames would then wait for the disk.
+
 ## Speed
 
 The limit for a point is its memory traffic: about 15 bytes in, a state row of 112 bytes, and three copies of 24 bytes, so some 30 ns from the

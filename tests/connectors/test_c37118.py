@@ -128,7 +128,7 @@ def test_a_concentrator_that_repeats_a_frame_leaves_no_breaker_trusted():
     for _ in range(5):
         pmu.receive_data(frame)
         pmu.advance_time(0.5)
-    assert [reading.quality for reading in pmu.list_readings("cb")] == [0, Quality.QUESTIONABLE]
+    assert [reading.quality for reading in pmu.list_readings("cb")] == [0, *[Quality.QUESTIONABLE] * 2]
 
 
 @pytest.mark.parametrize("is_fragmented", [False, True])

@@ -1,9 +1,11 @@
 """Devices of other implementations drive a running cluster through trips and faults."""
 
 import asyncio
+import contextlib
 import functools
 import math
 import shutil
+import sys
 import time
 from pathlib import Path
 
@@ -12,14 +14,17 @@ import pytest
 
 from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.initialization import get_profile_path
+from gridtwin.connectors.event_log import EVENT_DTYPE
+from gridtwin.connectors.samples import SampleKind
 from gridtwin.connectors.service import LogicalGateway, load_service
 from gridtwin.connectors.warmup import warm_up_kernels
 from gridtwin.model.importers.system import import_system
 from gridtwin.model.power_flow import solve_power_flow
-from gridtwin.model.sensors import MAX_READING_AGE_US
+from gridtwin.model.sensors import MAX_READING_AGE_US, Position
 from gridtwin.model.times import get_system_time_us, parse_time
 from gridtwin.protocol.batch import READING_DTYPE
 from tests.connectors.devices import ADDRESSES, FaultyPath, Peer
+from tests.ingest.harness import wait_until
 from tests.polling import TIMEOUT_S, retry_while_unavailable
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "devices"
@@ -35,9 +40,9 @@ def small_system():
 class Field:
     """The true state of the example's grid, and the check of every version that the test sees against it."""
 
-    def __init__(self, grid, peer, operator):
+    def __init__(self, grid, peer, operator, noise_sigma=50):
         self._grid, self._peer, self._operator = grid, peer, operator
-        self._generator = np.random.default_rng(1)
+        self._generator, self._noise_sigma = np.random.default_rng(1), noise_sigma
         self.history = []
         """Of (earliest time, latest time, whether cb-2 is closed) for each operation."""
 
@@ -48,7 +53,7 @@ class Field:
     def _create_state(self, is_closed):
         flow = self.solve_flow(is_closed)
         analogs = np.array([110_000 * abs(flow.voltage_pu[0]), *1000 * flow.from_power_mva.view(np.float64)])
-        return (analogs + self._generator.normal(0, 50, 7)).tolist(), [True, is_closed, True]
+        return (analogs + self._generator.normal(0, self._noise_sigma, 7)).tolist(), [True, is_closed, True]
 
     async def operate_breaker(self, *positions):
         start_us = get_system_time_us()
@@ -163,3 +168,52 @@ async def test_no_fault_leaves_a_false_value(protocol, running_cluster, small_sy
     in_outage = breaker[(breaker["event_time_us"] > cut_us) & (breaker["event_time_us"] < repaired_us)]
     durations_us = np.diff(in_outage["event_time_us"])[in_outage["quality"][:-1] == 0]
     assert (durations_us <= 1).all(), "a buffered position says nothing about a later time"
+
+
+@pytest.mark.parametrize("protocol", ["iec104", "dnp3"])
+async def test_steady_values_stay_observed_and_a_killed_gateway_loses_no_event(
+    protocol, running_cluster, small_system, tmp_path
+):
+    warm_up_kernels()
+    profile_path = get_profile_path(running_cluster.config_path, "operator")
+    async with Peer(protocol) as peer, OperatorClient(profile_path) as operator, contextlib.AsyncExitStack() as stack:
+        field = Field(small_system.grid, peer, operator, noise_sigma=0)
+        config_path = write_config(tmp_path, small_system, protocol, peer.port, running_cluster.config_path)
+
+        async def start_gateway():
+            process = await asyncio.create_subprocess_exec(
+                sys.executable, "-m", "gridtwin", "gateway", "run", config_path
+            )
+            stack.push_async_callback(kill_gateway, process)
+            return process
+
+        async def kill_gateway(process):
+            if process.returncode is None:
+                process.kill()
+                await process.wait()
+
+        def has_received_trip():
+            events = np.fromfile(tmp_path / "spool" / "north.events", EVENT_DTYPE, 1000, offset=16)
+            return ((events["kind"] == SampleKind.DOUBLE) & (events["value"] == Position.OPEN)).any()
+
+        await field.operate_breaker(CLOSED)
+        process = await start_gateway()
+        await field.wait_for_breaker(CLOSED)
+        await asyncio.sleep(MAX_READING_AGE_US / 1e6 + 1)  # The time of each last change is now too old for a reading.
+        await field.wait_for_breaker(CLOSED)
+
+        start_us = get_system_time_us() - 1000  # Devices truncate their times to milliseconds.
+        await field.operate_breaker(OPEN, CLOSED)
+        await wait_until(has_received_trip)
+        await kill_gateway(process)
+        killed_us = get_system_time_us()
+        await field.wait_for_breaker(None)
+        await start_gateway()
+        await field.wait_for_breaker(CLOSED)
+        index, deadline_s = small_system.sensors.id.tolist().index(b"cb-2"), time.monotonic() + TIMEOUT_S
+        while True:  # Old readings are replayed after the present state.
+            stored = await operator.read_readings(start_us, killed_us, gateway_id="north")
+            if Position.OPEN in stored["value"][stored["sensor_index"] == index]:
+                break
+            assert time.monotonic() < deadline_s, stored
+            await asyncio.sleep(0.1)

@@ -197,6 +197,18 @@ def test_a_live_station_does_not_hide_a_frozen_one_of_the_same_gateway():
     assert [station.get_value(name) for name in ("cb", "cb-live", "cb-alone")] == [None, CLOSED, None]
 
 
+@pytest.mark.parametrize("is_omitted", [True, False])
+def test_an_unconfirmed_position_is_voided_from_its_last_confirmation(station, is_omitted):
+    (reading,) = station.list_readings("cb")
+    station.wait(1 if is_omitted else 63)
+    if is_omitted:
+        station.send_snapshot({})
+    assert [item.time_us for item in station.list_readings("cb") if item.quality] == [
+        reading.time_us + 1,
+        station.now_us,
+    ]
+
+
 def test_a_point_that_is_no_longer_sent_is_voided():
     station = Station(["cb,g,1", "p,g,2", "cyclic,g,3"])
     station.send_snapshot({BREAKER: CLOSED, POWER: 50})

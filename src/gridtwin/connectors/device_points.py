@@ -93,7 +93,7 @@ class DevicePoints:
 
     def finish_snapshot(self, station: int) -> None:
         points, queues = self._get_points(station), self._queues
-        queues.reserve_entries(len(points))
+        queues.reserve_entries(rules.MAX_READINGS_PER_VOID * len(points))
         rules.finish_snapshot(queues.entries, queues.lists, points, self.groups, self._clock())
 
     def declare_loss(self, station: int, quality: int, duration_us: int) -> None:
@@ -105,7 +105,7 @@ class DevicePoints:
     def expire_points(self) -> bool:
         """Return whether a group has just frozen."""
         queues, times_us = self._queues, (self._max_unconfirmed_us, self._clock())
-        queues.reserve_entries(len(self.points))
+        queues.reserve_entries(rules.MAX_READINGS_PER_VOID * len(self.points))
         has_frozen, has_recovered = rules.expire_points(
             queues.entries, queues.lists, self.points, self.groups, *times_us
         )

@@ -13,7 +13,8 @@ a flagged reading at the present time, as soon as its last reading may no longer
    since it may have been buffered.
 6. A polled value that contradicts an event that came after the request, or a newer event, voids the point.
 7. A loss of events voids the points from the last time at which the device was known to be complete.
-8. A point is voided if a snapshot omits it, or if nothing has confirmed it for a time.
+8. A point is voided if a snapshot omits it, or if nothing confirms it for a time. A position is voided from its last
+   confirmation.
 9. A group, the points of one station and gateway on one link, is frozen and flagged if none of its values has changed
    for a time, which is short if one was continuous, or if it repeats stale analog values and sends nothing recent.
    A group without analog values is frozen with any other of its station or gateway.
@@ -147,6 +148,15 @@ def _report_present(
     point["value"], point["quality"] = value, quality
     point["reported_us"] = max(time_us, point["reported_us"] + 1)
     append_reading(entries, lists, point, point["reported_us"], value, quality)
+
+
+@compile_inline_kernel
+def _void_point(
+    entries: RecordArray, lists: Int64Array, point: Record, quality: int, since_us: int, now_us: int
+) -> None:
+    if point["reported_us"] < now_us - 1 and since_us < now_us:
+        _report_present(entries, lists, point, since_us, point["value"], quality)
+    _report_present(entries, lists, point, now_us, point["value"], quality)
 
 
 @compile_inline_kernel
@@ -306,7 +316,8 @@ def finish_snapshot(
         point["has_snapshot"] = True
         is_missing = point["confirmed_us"] < point["requested_us"] and (point["is_polled"] or point["is_discrete"])
         if is_missing and not point["quality"]:
-            _report_present(entries, lists, point, now_us, point["value"], Quality.COMMUNICATION_LOST.value)
+            since_us = point["confirmed_us"] if point["is_discrete"] else now_us
+            _void_point(entries, lists, point, Quality.COMMUNICATION_LOST.value, since_us, now_us)
         elif not point["quality"] and _is_frozen(groups[point["group_index"]], now_us):
             _report_present(entries, lists, point, now_us, point["value"], _QUESTIONABLE)
 
@@ -320,9 +331,7 @@ def declare_loss(
         if point["reported_us"] > now_us + MAX_CLOCK_LEAD_US:  # The clock has been set back.
             point["reported_us"] = 0
         if not point["quality"]:
-            if point["reported_us"] < now_us - 1 and since_us < now_us:
-                _report_present(entries, lists, point, since_us, point["value"], quality)
-            _report_present(entries, lists, point, now_us, point["value"], quality)
+            _void_point(entries, lists, point, quality, since_us, now_us)
         point["loss_us"], point["newest_us"] = now_us, 0
         point["has_event"], point["has_snapshot"] = False, False
 
@@ -348,7 +357,8 @@ def expire_points(
         has_frozen |= group["was_frozen"] and not was_frozen
         has_recovered |= was_frozen and not group["was_frozen"]
     for point in points:
-        is_expired = point["confirmed_us"] < now_us - max_unconfirmed_us or groups[point["group_index"]]["was_frozen"]
-        if is_expired and not point["quality"]:
-            _report_present(entries, lists, point, now_us, point["value"], _QUESTIONABLE)
+        is_expired = point["confirmed_us"] < now_us - max_unconfirmed_us
+        if (is_expired or groups[point["group_index"]]["was_frozen"]) and not point["quality"]:
+            since_us = point["confirmed_us"] if is_expired and point["is_discrete"] else now_us
+            _void_point(entries, lists, point, _QUESTIONABLE, since_us, now_us)
     return has_frozen, has_recovered
