@@ -100,6 +100,12 @@ Whether later changes inside the frozen gateway could reveal the freeze was not 
 
 No snapshot tells a wrong shunt from a wrong Q sensor at its bus. That rival was solved only when a challenge was due, so most conclusions left it out of the sigmas. It is now solved in every search.
 
+### A closed breaker that only the prior shows
+
+Behind a breaker without a report, a part without any live reading keeps its voltage prior of 1 ± 0.1 pu. The charging of its lines then draws a flow of 5 sigmas for one bus, and more for several.
+That flow refuted `open`, so the breaker was inferred closed and the part live, although it was dead. Without a meter, the flow into such a part must now have 1.5 times the significance that
+its voltage alone gives it (`positions.py`).
+
 ### Two errors of the checker
 
 - **A late opening and a late reclosure counted as one period.** A client was reported to show cb-31898f wrongly for 7.31 s (`storm_poisson.toml --seed 9101`, with gateways seconds late), although the

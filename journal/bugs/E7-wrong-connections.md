@@ -31,7 +31,7 @@ mend `busbar_split` 100, and lowered the coverage of `wrong_connection` 108 from
 of 42 cases of the three faults above failed; one of them was then fixed. Good sensors are still listed as rejected where the
 connections are in doubt, up to 93, and the model is not named.
 
-**Tests.** `tests/estimation/test_connections.py`.
+**Tests.** `tests/estimation/test_connections.py`; open: `tests/known_bugs/test_field_faults.py`.
 
 **Cost.** The mean coverage of those 120 cases fell from 0.960 to 0.947, and that of 152 generated instances from 0.9775 to 0.9772.
 The third to fifth rows, with E8, E12, E25 and X21, left 2 failures for 5 in 114 instances from seed 370000 and 46 outside cases from seed
