@@ -62,6 +62,11 @@ The first fix has a cost (D1): a front end with one station and gateway that is 
 sends the same bytes as a steady outstation. `max_unchanged_s` selects the strict rule. A power loss can still lose events (D2): only a sync before
 each acknowledgement prevents that, and the window of 12 frames would then wait for the disk.
 
+With the event log, on a busy machine: IEC 104 (`--points 50000`) 1,320,000 points per CPU second, C37.118 1,600,000 and DNP3 147,000. With 500 devices
+and 500 gateways at the default flush interval, three runs took 0.82, 0.82 and 0.89 cores and added 1.0, 0.9 and 90 ms at p99, so that target is not met reliably.
+The benchmark's default of 10,000 points repeats each IEC 104 time, and those samples count as unchanged.
+Of 70 variants of a point list and 29 of a configuration, none was misread; each rejection named its cause.
+
 ## Speed
 
 The limit for a point is its memory traffic: about 15 bytes in, a state row of 112 bytes, and three copies of 24 bytes, so some 30 ns from the
