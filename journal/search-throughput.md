@@ -75,6 +75,9 @@ The second replay has twice the steps, so the two runs on a cluster are the fair
 | Searches get 0.05 steps per ms: flows withheld as not converged, % | 0.77 | 0.00 |
 | Gateways at half speed, versions 650 ms apart: unknown values, mean and worst, % | 6.4; 12.0 | 4.0; 7.4 |
 
+**The 2,000 instances from seed 460000** have the same 8 with a wrong answer, and 963 false values for 1,227. Their mean coverage stays at 97.1%. They ran in three parts while the changes
+were made; only the last 800 had all of them.
+
 ## Steps that show late
 
 In 20 s of `storm --seed 7302`, with versions 150 ms apart, 4 of 1,106 steps (0.36%) miss the first version after their event. One of them had not been flushed yet. One is held by the filter for bursts.
