@@ -113,6 +113,11 @@ def test_every_invalid_row_is_reported(tmp_path):
     assert sorted(message.split("'")[1] for message in check["invalid_rows"]) == list("abcdef")
 
 
+def test_status_of_an_unknown_switch_is_reported_for_its_element_id(tmp_path):
+    _, check = run_check(tmp_path, "v,gw,voltage_pu,10,,0.01,\na,gw,breaker,Q99,,,")
+    assert "element_id='Q99'" in check["invalid_rows"][0]
+
+
 @pytest.mark.parametrize(("element", "is_valid"), [("CREVE COEUR 0", True), ("CREVE COEUR", False)])
 def test_point_list_may_name_elements_and_import_warns_of_too_few_sensors(tmp_path, element, is_valid):
     (tmp_path / "sensors.csv").write_text(f"{HEADER}v,gw,voltage_pu,{element},,0.01,\n")

@@ -5,10 +5,14 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from gridtwin.contingency.actions import ActionResolver
+from gridtwin.errors import NotFoundError
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.model.assembly import build_system
 from gridtwin.model.sensors import Position, SensorKind
 from gridtwin.model.state import Label, Reason, ValueFlag
+from gridtwin.model.tables import join_text
+from gridtwin.protocol.what_if import Action
 from gridtwin.simulator.substations import LAYOUTS, BayFinder
 from gridtwin.topology.estimator import create_estimator
 from gridtwin.topology.groups import SwitchGroups
@@ -126,3 +130,14 @@ def test_manual_point_on_a_branch_end_of_a_bus_branch_grid():
     assert_no_false_value(case, state := estimate_offline(case))
     assert state.breakers[5]["reason"] == Reason.ASSUMED
     assert (state.branches["label"][:, :4] != Label.UNKNOWN).all()
+
+
+def test_what_if_may_name_a_switch_by_its_source_id():
+    system = create_substations("double_busbar")
+    branches, switch = system.grid.branches, int(np.argmax(system.grid.branches.switch_kind))
+    branches = replace(branches, source_id=join_text(b"source-", np.arange(len(branches))))
+    resolver = ActionResolver(replace(system, grid=replace(system.grid, branches=branches)))
+    assert resolver.resolve_actions([Action("open_breaker", f"source-{switch}")]).end_positions == {(switch, 0): False}
+    for unknown_id in ("", f"source-{np.argmin(branches.switch_kind)}"):
+        with pytest.raises(NotFoundError):
+            resolver.resolve_actions([Action("open_breaker", unknown_id)])

@@ -32,7 +32,7 @@ class ActionResolver:
         for action in actions:
             ends: list[tuple[int, int]] = []
             if action.type in ("open_breaker", "close_breaker"):
-                row = _find_row(self.breaker_ids, action)
+                row = self._find_breaker(action)
                 ends = [(int(breakers.branch_index[row]), int(breakers.side[row]))]
             elif action.type == "lose_branch":
                 row = _find_element(grid.branches, action)
@@ -51,6 +51,16 @@ class ActionResolver:
                 if outage.end_positions.setdefault(end, is_closed) != is_closed:
                     raise InvalidInputError(f"{action.type} id={action.id!r} contradicts an earlier action")
         return outage
+
+    def _find_breaker(self, action: Action) -> int:
+        """A breaker's ID prevails over a switch's source ID."""
+        branches, rows = self._system.grid.branches, self._system.breakers.branch_index
+        try:
+            return _find_row(self.breaker_ids, action)
+        except NotFoundError:
+            if action.id == "":
+                raise
+            return _find_row(np.where(branches.switch_kind[rows] > 0, branches.source_id[rows], b""), action)
 
 
 def _find_element(table: Branches | Generators, action: Action) -> int:

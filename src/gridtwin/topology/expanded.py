@@ -9,18 +9,28 @@ from gridtwin.estimation.compilation import compile_helper
 from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.state import Reason
 from gridtwin.topology.cells import CONTRADICTED, INFERRED, OBSERVED, TOPOLOGY_UNKNOWN, write_unknown
-from gridtwin.topology.connectivity import FRESH, NO_REPORT, read_positions, trace_components
-from gridtwin.topology.layout import ACCEPTED, BRANCH_END, CLOSED, DOUBTED, RESIDENT, UNKNOWN, Group, Scratch
+from gridtwin.topology.connectivity import FRESH, NO_REPORT, find_far_side, read_positions, trace_components
+from gridtwin.topology.flows import IMBALANCE_RATIO
+from gridtwin.topology.layout import ACCEPTED, BRANCH_END, CLOSED, DOUBTED, OPEN, RESIDENT, UNKNOWN, Group, Scratch
 from gridtwin.topology.nodes import mark_borders, withhold_voltage
 from gridtwin.topology.positions import (
     CONFLICT,
+    LIVE_VOLTAGE_PU,
     Readings,
     StateTables,
     doubt_closings,
+    doubt_dead_stubs,
     has_injection_ended,
 )
 
-_OVERRIDE_REASON = int(Reason.OVERRIDE)
+_OVERRIDE_REASON, _ASSUMED = int(Reason.OVERRIDE), int(Reason.ASSUMED)
+
+
+@compile_helper
+def _withhold_flow(state: StateTables, branch: int, reason: int) -> None:
+    for column in range(5):
+        if state.branches[branch, column].label:
+            write_unknown(state.branches[branch, column], reason)
 
 
 @compile_helper
@@ -94,6 +104,9 @@ def review_expanded_group(
     scratch.verdicts[: len(group.switches)] = DOUBTED if is_unsettled else ACCEPTED
     if not _judge_terminals(group, scratch, readings, reduced, state, memory_mw):
         doubt_closings(group, scratch, DOUBTED)
+    for node in range(len(group.nodes)):
+        if scratch.visits[node].component == node and state.buses[group.nodes[node].bus, 0].value > LIVE_VOLTAGE_PU:
+            doubt_dead_stubs(group, scratch, readings, node)
     _doubt_series_switches(group, scratch, state)
     has_doubt = has_verdict = False
     for index in range(len(group.switches)):
@@ -105,13 +118,12 @@ def review_expanded_group(
             if row.evidence in (FRESH, NO_REPORT) or row.reason == _OVERRIDE_REASON:
                 row.position, row.label, row.reason, row.evidence_age_us = UNKNOWN, 0, CONTRADICTED, NO_AGE_US
                 row.flags &= CONFLICT
-            for column in range(4):
-                write_unknown(state.branches[switch.branch, column], TOPOLOGY_UNKNOWN)
-            if state.branches[switch.branch, 4].label:
-                write_unknown(state.branches[switch.branch, 4], TOPOLOGY_UNKNOWN)
+            _withhold_flow(state, switch.branch, TOPOLOGY_UNKNOWN)
         has_doubt |= row.reason == CONTRADICTED or row.flags & CONFLICT != 0
     if has_verdict:
         _withhold_unconnected_nodes(group, scratch, readings, state)
+    _withhold_loop_flows(group, scratch, state)
+    _withhold_around_missing_load(group, scratch, readings, state)
     for node in group.nodes:
         if is_unsettled:
             withhold_voltage(state, node.bus, TOPOLOGY_UNKNOWN)
@@ -134,3 +146,48 @@ def _withhold_unconnected_nodes(group: Group, scratch: Scratch, readings: Readin
     for node in range(len(group.nodes)):
         if visits[visits[node].component].has_unknown_switch:
             withhold_voltage(state, group.nodes[node].bus, TOPOLOGY_UNKNOWN)
+
+
+@compile_helper
+def _withhold_loop_flows(group: Group, scratch: Scratch, state: StateTables) -> None:
+    """Withhold the flows in each loop that an unknown switch may close. It leaves the components that may be joined."""
+    for index in range(len(group.switches)):
+        row = state.breakers[group.switches[index].breaker]
+        if row.reason != _ASSUMED:
+            scratch.positions[index] = row.position
+    trace_components(group, scratch, True)
+    visits = scratch.visits
+    for node in range(len(group.nodes)):
+        visits[node].is_marked = False
+    for index in range(len(group.switches)):
+        if scratch.positions[index] == UNKNOWN and find_far_side(group, scratch, index) < 0:
+            visits[visits[group.switches[index].from_node].component].is_marked = True
+    for index in range(len(group.switches)):
+        switch = group.switches[index]
+        is_in_loop = scratch.positions[index] != OPEN and find_far_side(group, scratch, index) < 0
+        if is_in_loop and visits[visits[switch.from_node].component].is_marked:
+            _withhold_flow(state, switch.branch, TOPOLOGY_UNKNOWN)
+
+
+@compile_helper
+def _withhold_around_missing_load(group: Group, scratch: Scratch, readings: Readings, state: StateTables) -> None:
+    """The estimator gives a load that the model lacks to one node, but it may be at any node of that component."""
+    visits = scratch.visits
+    for node in range(len(group.nodes)):
+        visits[node].is_marked = visits[node].is_needed = False
+    for terminal in group.terminals:
+        visits[terminal.node].is_needed |= terminal.kind != BRANCH_END
+    for node in range(len(group.nodes)):
+        cells = state.buses[group.nodes[node].bus]
+        for column in (2, 3):
+            if not visits[node].is_needed and abs(cells[column].value) > IMBALANCE_RATIO * readings.min_power_mw:
+                visits[visits[node].component].is_marked = True
+    for node in range(len(group.nodes)):
+        cells = state.buses[group.nodes[node].bus]
+        for column in (2, 3):
+            if visits[visits[node].component].is_marked and cells[column].label == INFERRED:
+                write_unknown(cells[column], CONTRADICTED)
+    for index in range(len(group.switches)):
+        switch = group.switches[index]
+        if scratch.positions[index] != OPEN and visits[visits[switch.from_node].component].is_marked:
+            _withhold_flow(state, switch.branch, CONTRADICTED)

@@ -236,6 +236,38 @@ def _doubt_isolation(group: Group, scratch: Scratch, readings: Readings) -> bool
     return is_found
 
 
+@compile_helper
+def doubt_dead_stubs(group: Group, scratch: Scratch, readings: Readings, component: int) -> bool:
+    """Doubt the switches that alone join a node that reads as dead, and no terminal, to the live `component`.
+
+    One stuck status explains that reading as well as a failed sensor does. Return whether any switch is doubted.
+    """
+    visits, dead_count, is_found = scratch.visits, 0, False
+    clear_counts(group, scratch)
+    for node in range(len(group.nodes)):
+        row = group.nodes[node].voltage_row
+        if visits[node].component == component and is_usable(readings.quantities, row):
+            reading = readings.quantities[row]
+            if reading.value >= LIVE_VOLTAGE_PU:
+                visits[node].first_count = 1
+            elif reading.oldest_age_us + EVENT_SPREAD_US < get_change_age(group, readings.reports):
+                visits[node].second_count, dead_count = 1, dead_count + 1
+    if dead_count == 0:
+        return False
+    for terminal in group.terminals:
+        visits[terminal.node].first_count += 1
+    sum_counts(group, scratch)
+    for index in range(len(group.switches)):
+        node = find_far_side(group, scratch, index)
+        if node >= 0 and visits[node].component == component:
+            far = visits[node]
+            is_far_stub = far.first_count == 0 and far.second_count > 0
+            if is_far_stub or (far.first_count == visits[component].first_count and far.second_count < dead_count):
+                _doubt_switch(scratch, index, DOUBTED)
+                is_found = True
+    return is_found
+
+
 @compile_inline
 def judge_switches(
     group: Group, scratch: Scratch, readings: Readings, reduced: StateTables, memory_mw: FloatArray
@@ -266,9 +298,12 @@ def judge_switches(
     if closing_verdict != ACCEPTED:
         doubt_closings(group, scratch, closing_verdict)
     for index in range(len(group.sections)):
+        voltage = reduced.buses[group.sections[index].bus, 0]
         if scratch.mains[index].is_disputed:
             _doubt_switches_between_voltages(group, scratch, index, readings.quantities)
             has_doubt = True
+        elif voltage.reason != MEASURED and voltage.value > LIVE_VOLTAGE_PU:
+            has_doubt |= doubt_dead_stubs(group, scratch, readings, scratch.mains[index].component)
     has_doubt |= _doubt_isolation(group, scratch, readings)
     if is_trusted and not has_doubt:
         return False

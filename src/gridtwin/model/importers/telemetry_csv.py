@@ -128,10 +128,10 @@ def _convert_sensors(table: CsvTable, grid: Grid) -> Sensors:
     has_side, is_breaker = HAS_SIDE[kind], kind == SensorKind.BREAKER
     element_index, is_found = _find_elements(table, grid, ELEMENT_TYPES[kind])
     has_no_side = table.get_words("side", [""]) == 0
-    is_switch = is_breaker & is_found
-    is_switch[is_switch] = grid.branches.switch_kind[element_index[is_switch]] > 0
+    may_be_switch, is_status = is_breaker.copy(), is_breaker & is_found
+    may_be_switch[is_status] = grid.branches.switch_kind[element_index[is_status]] > 0
     table.require(
-        ~has_side | (side >= 0) | (is_switch & has_no_side), "side", "from or to for a sensor at a branch end"
+        ~has_side | (side >= 0) | (may_be_switch & has_no_side), "side", "from or to for a sensor at a branch end"
     )
     table.require(has_side | has_no_side, "side", "no value for a sensor of this kind")
     for element_type in ElementType:

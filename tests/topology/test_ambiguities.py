@@ -1,0 +1,100 @@
+"""Values that depend on which of several equally plausible faults a substation has."""
+
+import copy
+
+import numpy as np
+import pytest
+
+from gridtwin.model.assembly import build_system
+from gridtwin.model.sensors import Position, SensorKind
+from gridtwin.model.state import Label, Reason
+from gridtwin.model.tables import select_rows
+from gridtwin.simulator.substations import BayFinder
+from gridtwin.topology.estimator import TopologyEstimator
+from gridtwin.topology.groups import SwitchGroups
+from gridtwin.topology.reduction import Reduction
+from tests.topology.support import (
+    create_substations,
+    create_switched_case,
+    find_loaded_coupler,
+    get_position,
+)
+from tests.topology.test_live import assert_settles, start_workers
+
+
+def fix_expansion(monkeypatch, nodes):
+    """Expand the groups of `nodes`, and no other."""
+    monkeypatch.setattr(
+        TopologyEstimator, "_list_requested_groups", lambda self, *_: frozenset(self._groups.bus_group[nodes].tolist())
+    )
+
+
+def edit_reduced_states(monkeypatch, edit_state):
+    """Call `edit_state` with the reduced system's row maps and each state of the inner estimator."""
+    expand_state = Reduction.expand_state
+
+    def expand_edited_state(self, area, state, *arguments):
+        edit_state(self._areas[area], state := copy.deepcopy(state))
+        return expand_state(self, area, state, *arguments)
+
+    monkeypatch.setattr(Reduction, "expand_state", expand_edited_state)
+
+
+def create_idle_busbar(has_second_voltage):
+    """Return a system, and its breaker whose opening de-energizes a busbar with a voltage sensor and no terminal."""
+    system, breaker = create_substations("breaker_and_a_half", "case30"), 313
+    breaker_id, sensors, grid = system.grid.branches.id[breaker], system.sensors, system.grid
+    group = SwitchGroups(system).bus_group
+    is_neighbour = group == group[grid.branches.from_bus_index[breaker]]
+    live_nodes = np.flatnonzero(is_neighbour & create_switched_case(system, [breaker]).is_energized)
+    is_second = (sensors.kind == SensorKind.VOLTAGE_PU) & np.isin(sensors.element_index, live_nodes)
+    assert is_second.any()
+    assert len(live_nodes) < is_neighbour.sum()
+    system = build_system(grid, select_rows(sensors, ~is_second | has_second_voltage), 2)
+    return system, int(np.argmax(system.grid.branches.id == breaker_id))
+
+
+@pytest.mark.parametrize("has_second_voltage", [False, True])
+@pytest.mark.parametrize("is_expanded", [False, True])
+def test_idle_busbar_that_reads_zero_behind_a_stuck_status_is_not_live(monkeypatch, is_expanded, has_second_voltage):
+    system, breaker = create_idle_busbar(has_second_voltage)
+    fix_expansion(monkeypatch, system.grid.branches.from_bus_index[[breaker] * is_expanded])
+    workers = start_workers(system)
+    assert_settles(results := workers.run(12, [breaker], {breaker: Position.CLOSED}), is_complete=False)
+    assert get_position(*results[-1], breaker)["reason"] == Reason.CONTRADICTED
+    assert_settles(workers.run(8))
+
+
+def test_load_that_the_model_lacks_may_be_at_any_node_of_an_expanded_group(monkeypatch):
+    system = create_substations("double_busbar", area_count=1)
+    branches, coupler = system.grid.branches, find_loaded_coupler(system)
+    node, other_node = branches.from_bus_index[coupler], branches.to_bus_index[coupler]
+    fix_expansion(monkeypatch, [node])
+    workers = start_workers(system, 1)
+
+    def add_load(tables, state):
+        state.buses["value"][tables.bus_rows[node], 2] = -10.0
+
+    edit_reduced_states(monkeypatch, add_load)
+    state = workers.run(1)[0][1]
+    assert (state.buses["label"][[node, other_node], 2] == Label.UNKNOWN).all()
+    assert (state.branches["label"][coupler, :4] == Label.UNKNOWN).all()
+    assert state.buses["label"][node, 0] != Label.UNKNOWN
+
+
+def test_flows_are_unknown_in_a_loop_that_an_unknown_switch_of_an_expanded_group_may_close(monkeypatch):
+    system = create_substations("double_busbar", area_count=1)
+    nodes, coupler = system.grid.branches.from_bus_index, find_loaded_coupler(system)
+    fix_expansion(monkeypatch, nodes[[coupler]])
+    workers = start_workers(system, 1)
+    group = workers.estimators[0]._groups.bus_group[nodes]
+    opened, closed = next(pair for pair in BayFinder(system.grid).list_transfers() if group[pair[0]] == group[coupler])
+    case, state = workers.run(1)[0]
+    assert (state.branches["label"][[coupler, closed], 0] != Label.UNKNOWN).all()
+
+    def withhold_position(tables, state):
+        row = state.breakers[tables.breaker_rows[case.find_breaker(opened, 0)]]
+        row["position"], row["label"], row["reason"] = 0, Label.UNKNOWN, Reason.CONTRADICTED
+
+    edit_reduced_states(monkeypatch, withhold_position)
+    assert (workers.run(1)[0][1].branches["label"][[coupler, opened, closed], :4] == Label.UNKNOWN).all()
