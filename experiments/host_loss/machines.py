@@ -9,7 +9,8 @@ import sys
 from gridtwin.cluster.host_export import export_host_directory
 
 NAMESPACE_PREFIX = os.environ.get("NAMESPACE_PREFIX", "gridtwin-host-")
-SUBNET = "10.77.0"
+SUBNET = "198.18.0"
+"""In the range that is reserved for benchmarks (198.18.0.0/15), so that no address is that of a real host."""
 BRIDGE, ISOLATED_BRIDGE = "hosts0", "hosts1"
 
 
