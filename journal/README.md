@@ -16,7 +16,6 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [sensor-definitions](sensor-definitions.md) | Translating wire indices after a restore |
 | [following-membership](following-membership.md) | How clients learn of new nodes |
 | [cluster-clock](cluster-clock.md) | A median clock that tolerates one wrong one |
-| [one-writer](one-writer.md) | Standby connections, one writer for each shard, and overload |
 | [clock-proofs](clock-proofs.md) | Proving a gateway's clock right |
 | [slow-gateway-clocks](slow-gateway-clocks.md) | Detecting a slow clock. **Replaced** by clock-proofs. |
 | [suspected-loss-of-three-spooled-readings](suspected-loss-of-three-spooled-readings.md) | An open report that was never reproduced |
@@ -27,6 +26,7 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 |---|---|
 | [log-protocol](log-protocol.md) | The leaderless protocol, and the rules that were refuted |
 | [damaged-disks](damaged-disks.md) | Disks that lose entries without a trace. Its fallback for an absent peer was **removed** with [S1](bugs/S1-reads-omitted-acknowledged-readings.md). |
+| [one-writer](one-writer.md) | Standby connections, one writer for each shard, and overload |
 | [log-write-path](log-write-path.md) | Direct writes, and their CPU cost |
 | [packed-batches](packed-batches.md) | From 10 to 4.5 bytes per reading |
 | [compaction](compaction.md) | Invertible Parquet files; off by default since 0.3.0 |
@@ -45,12 +45,10 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [confirmations](confirmations.md) | Logging manifests and audit records before they are confirmed |
 | [metadata-store](metadata-store.md) | Hedged requests to etcd, and the embedded store |
 | [metadata-load](metadata-load.md) | Why etcd took 1.4 cores, the relay for polls, and what a commit waits for |
-| [priorities](priorities.md) | Niceness, and why the idle policy serves only compaction |
 | [damaged-metadata](damaged-metadata.md) | Detecting and healing a corrupt etcd member |
 | [failover](failover.md) | Resuming within 1 s after one node fails |
-| [machine-failover](machine-failover.md) | The loss of a whole machine, and an hour's soak test |
+| [machine-failover](machine-failover.md) | The loss of a whole machine, and an hour's soak test. Its fixed extra lag was **replaced** by attempt-scheduling. |
 | [automatic-repair](automatic-repair.md) | Replacing lost replicas and etcd members, and changing the hosts of a running cluster |
-| [job-runner](job-runner.md) | One runner for child processes, and telling a hung child from a starved one |
 | [overload-feedback](overload-feedback.md) | Why the storm collapsed on a slow machine |
 | [model-changes](model-changes.md) | Permanent keys, and activating a model without a stop |
 
@@ -70,7 +68,7 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [partitioning](partitioning.md) | Areas and the merge tree |
 | [boundary-exchange](boundary-exchange.md) | How areas agree |
 | [admm-comparison](admm-comparison.md) | Pairwise consensus against the merge tree. ADMM was **removed** in 0.3.0. |
-| [estimation-kernels](estimation-kernels.md) | Sparse kernels, and where their time goes |
+| [estimation-kernels](estimation-kernels.md) | Sparse kernels, and where their time goes; continued in stage-kernels |
 | [observability](observability.md) | Labels from the null space |
 | [sigma-calibration](sigma-calibration.md) | Sigmas for readings of different ages; continued in final-checks |
 | [settings](settings.md) | Taps, shunt steps and generator status |
@@ -83,7 +81,6 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [breaker-tests](breaker-tests.md) | Testing statuses against flows. Its rules are **replaced** by competing-explanations and topology-doubts. |
 | [competing-explanations](competing-explanations.md) | One search instead of 45 rules. Its profile of a change is **mostly replaced** by event-alignment. |
 | [event-alignment](event-alignment.md) | Advancing old readings by fitted events |
-| [topology-processor](topology-processor.md) | Node-breaker substations ahead of the estimator; RAW, CGMES and XIIDM; `model check` |
 | [topology-doubts](topology-doubts.md) | Wrong positions that leave no residual |
 | [protection-levels](protection-levels.md) | Sigmas that cover a second, hidden fault |
 | [line-parameter-errors](line-parameter-errors.md) | One level of impedance error for the whole grid |
@@ -122,13 +119,16 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [console-rendering](console-rendering.md) | Drawing 38,000 buses |
 | [console-certainty](console-certainty.md) | Screens that claimed more than the estimate |
 
-## Installation and models
+## Processes, installation and models
 
 | Note | Subject |
 |---|---|
 | [supervisor](supervisor.md) | Starting, restarting and stopping processes |
+| [job-runner](job-runner.md) | One runner for child processes, and telling a hung child from a starved one |
+| [priorities](priorities.md) | Niceness, and why the idle policy serves only compaction |
 | [kernel-cache](kernel-cache.md) | A cache of compiled kernels that survives damage |
 | [model-import](model-import.md) | Reading MATPOWER, pandapower and power-grid-model files |
+| [topology-processor](topology-processor.md) | Node-breaker substations ahead of the estimator; RAW, CGMES and XIIDM; `model check` |
 
 ## Speed
 
@@ -145,7 +145,7 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [stage-kernels](stage-kernels.md) | Structs, stages and vectors in an attempt; its roofline; why no factorization is held |
 | [searches-at-full-size](searches-at-full-size.md) | Searches at 38,000 buses; continued in idle-searches |
 | [idle-searches](idle-searches.md) | Searching only while a worker waits |
-| [search-cost](search-cost.md) | Cheaper searches, and what happens when they fall behind |
+| [search-cost](search-cost.md) | Cheaper searches, and what happens when they fall behind; continued in search-throughput |
 | [search-throughput](search-throughput.md) | Faster and fewer searches, and withholding less while they are late |
 | [separate-machines](separate-machines.md) | From 12 to 1,000 machines |
 

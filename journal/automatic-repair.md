@@ -23,7 +23,7 @@ The counts are calculated. A spare is meant for one shard, but another shard tak
 In return the shard survives a restart. A restart is far more frequent than the loss of a second site, so the repair goes ahead, an alert says so, and the member moves back by itself. Requiring two sites for
 each acknowledgement would remove the risk, and also the gain whenever the single member restarts.
 
-The plan had a second, longer timeout before a spare may join in a surviving site. The move back made it needless: a hasty choice is corrected within a minute of a better spare's start.
+The first design had a second, longer timeout before a spare may join in a surviving site. The move back made it needless: a hasty choice is corrected within a minute of a better spare's start.
 
 Spares were asked in turn, with a timeout of 1 s each. After a site's loss, all well placed ones are silent, so they are now asked together.
 

@@ -3,7 +3,7 @@
 ## Problem
 
 A worker needed 78 ms of CPU for an attempt on its 37 areas of the storm, in 70 kernel calls for each area with Python between them.
-The goal was 25 ms. The plan said that the arithmetic needs 20 ms, and that one call for each stage and worker would remove the rest.
+The goal was 25 ms. The first estimate was that the arithmetic needs 20 ms, and that one call for each stage and worker would remove the rest.
 
 ## Method
 
