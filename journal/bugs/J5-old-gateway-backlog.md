@@ -15,7 +15,7 @@ the backlog. (b) It stepped back at the end, and the backlog is right. Apart fro
 a resend also shows, 0.3.0 sends the same bytes. Flagging both is G1, so both stay good. The entries are in memory, so
 the same holds if all three replicas restart during the outage. Upgrading the gateway ends both.
 
-**Test.** tests/ingest/test_clock_verdicts.py, the tests with `send_with_clock`. The tester's own test expected a flag on
+**Test.** tests/ingest/test_clock_verdicts.py, the tests with `send_with_clock`. The report's own test expected a flag on
 a reading from before the first proof, which is (b); it is in tests/known_bugs/test_gateway_clocks.py.
 
 **Cost.** One notice between replicas each second while such a clock is wrong; a 0.3.0 replica ignores it.

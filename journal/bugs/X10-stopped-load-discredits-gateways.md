@@ -10,7 +10,7 @@
 **Fix**, in `explanations/freezes.py`. After a far end's opening, a gateway is suspected only if a reading had to step. One step that is
 comparable with the change clears it. An inferred flow that ends between two gateways discredits neither, unless the far bus reads as dead.
 
-**Result.** In 85 random sequences with correct telemetry no gateway was distrusted. The tester had counted 10 of 92.
+**Result.** In 85 random sequences with correct telemetry no gateway was distrusted. The report had counted 10 of 92.
 
 **X9 again.** A second model-run test found, in process, a gateway distrusted although only other gateways measured the branches to which the flow
 had moved. Such a reading now counts only if it has reported since without a step (`tests/estimation/test_ended_flows.py`).

@@ -22,7 +22,7 @@ from gridtwin.runtime.process import configure_environment, get_core_count
 
 PROGRESS_INTERVAL_S = 10.0
 MAX_COMPILER_COUNT = 8
-COMPILATION_MESSAGE = "Compiling numerical kernels (up to two minutes, only after an installation or upgrade)"
+COMPILATION_MESSAGE = "Compiling numerical kernels (a few minutes, only after an installation or upgrade)"
 
 ProgressCallback = Callable[[str], None]
 
