@@ -18,6 +18,7 @@ from tests.topology.support import (
     create_switched_case,
     find_loaded_coupler,
     get_position,
+    remove_statuses,
 )
 from tests.topology.test_live import assert_settles, start_workers
 
@@ -98,3 +99,15 @@ def test_flows_are_unknown_in_a_loop_that_an_unknown_switch_of_an_expanded_group
 
     edit_reduced_states(monkeypatch, withhold_position)
     assert (workers.run(1)[0][1].branches["label"][[coupler, opened, closed], :4] == Label.UNKNOWN).all()
+
+
+@pytest.mark.parametrize("is_expanded", [False, True])
+def test_generator_behind_an_assumed_closing_is_not_shown_as_de_energized(monkeypatch, is_expanded):
+    disconnector, line_breaker = 88, 86
+    system = remove_statuses(create_substations("double_busbar", "case30"), [disconnector], 2)
+    node = system.grid.branches.to_bus_index[disconnector]
+    fix_expansion(monkeypatch, [node] * is_expanded)
+    results = start_workers(system).run(12, [disconnector, line_breaker])
+    assert results[-1][0].is_energized[node]
+    assert not results[-1][0].is_energized[system.grid.branches.from_bus_index[disconnector]]
+    assert_settles(results, is_complete=False)

@@ -12,7 +12,7 @@ from gridtwin.topology.cells import CONTRADICTED, INFERRED, OBSERVED, TOPOLOGY_U
 from gridtwin.topology.connectivity import FRESH, NO_REPORT, find_far_side, read_positions, trace_components
 from gridtwin.topology.flows import IMBALANCE_RATIO
 from gridtwin.topology.layout import ACCEPTED, BRANCH_END, CLOSED, DOUBTED, OPEN, RESIDENT, UNKNOWN, Group, Scratch
-from gridtwin.topology.nodes import mark_borders, withhold_voltage
+from gridtwin.topology.nodes import mark_borders, withhold_assumed_outages, withhold_voltage
 from gridtwin.topology.positions import (
     CONFLICT,
     LIVE_VOLTAGE_PU,
@@ -101,6 +101,7 @@ def review_expanded_group(
         cell, first = state.energized[group.nodes[node].bus], scratch.visits[scratch.visits[node].component]
         if first.has_assumed_opening and first.terminal_count <= 1 and cell.label == INFERRED and not cell.value:
             withhold_voltage(state, group.nodes[node].bus, TOPOLOGY_UNKNOWN)
+    withhold_assumed_outages(group, scratch, readings.reports, state)
     scratch.verdicts[: len(group.switches)] = DOUBTED if is_unsettled else ACCEPTED
     if not _judge_terminals(group, scratch, readings, reduced, state, memory_mw):
         doubt_closings(group, scratch, DOUBTED)

@@ -89,6 +89,23 @@ def withhold_voltage(state: StateTables, bus: int, reason: int) -> None:
     write_energization(state.energized[bus], 0, 0, reason, 0, 0)
 
 
+@compile_helper
+def withhold_assumed_outages(group: Group, scratch: Scratch, reports: RecordArray, state: StateTables) -> None:
+    """A generator may be running behind a switch that is only assumed to join it to a de-energized busbar."""
+    visits = scratch.visits
+    for index in range(len(group.switches)):
+        switch = group.switches[index]
+        if scratch.positions[index] != CLOSED or not is_assumed(switch, reports[switch.breaker]):
+            continue
+        component, has_source = visits[switch.from_node].component, False
+        for terminal in group.terminals:
+            has_source |= terminal.is_source and visits[terminal.node].component == component
+        for node in range(len(group.nodes) if has_source else 0):
+            cell = state.energized[group.nodes[node].bus]
+            if visits[node].component == component and cell.label == INFERRED and not cell.value:
+                withhold_voltage(state, group.nodes[node].bus, TOPOLOGY_UNKNOWN)
+
+
 @compile_inline
 def _write_outage(state: StateTables, bus: int, age_us: int) -> None:
     write_value(state.buses[bus, 0], 0.0, 0.0, DE_ENERGIZED, 0)

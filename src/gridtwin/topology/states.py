@@ -36,6 +36,7 @@ from gridtwin.topology.nodes import (
     invalidate_joinable_sections,
     mark_borders,
     validate_sections,
+    withhold_assumed_outages,
     write_nodes,
 )
 from gridtwin.topology.positions import (
@@ -86,6 +87,7 @@ def _expand_group(
     mark_borders(group, scratch, reports)
     age_us = get_evidence_age(group, reduced)
     need = write_nodes(group, scratch, readings, reduced, state, age_us)
+    withhold_assumed_outages(group, scratch, reports, state)
     sum_outflows(group, scratch, readings, reduced, state)
     has_report = False
     for index in range(len(group.switches)):
