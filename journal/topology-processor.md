@@ -81,6 +81,32 @@ pypowsybl runs in a child process, since it loads a runtime of its own. Its call
 `model check` runs the estimator on exact readings, so that it cannot disagree with the published labels. Its unobservable buses equal those of a dense Jacobian on 12 cases.
 Its critical sensors are a superset of those by rank, since losses give a rank that no real meter could use. It takes 9.9 s on the stored system of 304,000 nodes and 114,000 sensors.
 
+## Independent check
+
+A CGMES ring of 20 double-busbar substations ran on a cluster with two workers. It had a transfer, a split with a worker killed, a stuck disconnector, a stuck coupler,
+a hand-operated coupler with and without a report, a trip behind a silent gateway, and a model change. No error lasted beyond 0.9 s of as-of time, and 14 past states had none.
+About 120 random operations with wrong, invalid or missing statuses on case30, and replays of `field_small.toml` with `substations = "mixed"`, found these:
+
+| Fault | Cause | Now |
+|---|---|---|
+| A dead, idle busbar behind a stuck status was shown as live, for good | Rejecting its voltage sensor fits as well, and the estimator has no rival for a switch without a flow | `doubt_dead_stubs`, in both forms |
+| A running generator was shown as de-energized | Only an assumed closing joined it to a dead busbar | `withhold_assumed_outages` |
+| In an expanded group, a load that the model lacks was at the wrong node for 2.4 s | The estimator names one node, and the others inject 0 ± 0 | The component's unmetered injections and its switches' flows are unknown |
+| False flows in a loop through an unknown switch, for 1.6 s | The estimator solved with the switch open, and withheld only its position | The loop's flows are unknown |
+
+With the first, third and fourth, the replay's violations fell from 12 to 7 (seed 1) and from 25 to 6 (seed 2), at the same share of unknown values. Seed 3 had 47 before.
+
+What remains of T3:
+
+- A false opening in a loop, or a stuck status of an idle bay, leaves no residual. The position is `critical`, but the switches' flows that follow from it are not flagged.
+  The checker counts some of them, probably because its exemptions solve only four branches around an error, which ends inside a substation.
+- A gateway that restarted with zeros was believed for 1.1 s after its group's expansion. The cause is not known.
+- A gateway that freezes across a trip is E2.
+
+T1 also follows a plain failover of an expanded group. The bay breaker of the tripped line is always reported closed, so the estimator doubts it, and
+`DisputeTracker` asks whether the gateways nearby have responded to the trip. A checkpoint keeps the steps of the ended flows, which are the cause (3 of 126 steps in the test), but
+no response. So a sound gateway is disputed as frozen, for 27 s. Ignoring causes from before a handover would miss real freezes; the checkpoint needs each gateway's latest change instead.
+
 ## Next steps
 
 1. Publish the reduced state and the switch rows, and expand at the reader. That removes most of the expansion and the encoding, and is the only route to 1.3.
