@@ -1,6 +1,6 @@
 """Loses, cuts off, adds and removes machines of a loaded cluster with TLS, and checks the clients' record.
 
-    python -m experiments.host_loss SCHEDULE DIRECTORY      # as root, in a network namespace of its own
+    python -m experiments.host_loss SCHEDULE... DIRECTORY   # as root, in a network namespace of its own
 
 journal/automatic-repair.md has the results.
 """
@@ -10,6 +10,8 @@ import asyncio
 import contextlib
 import itertools
 import os
+import shutil
+import signal
 import sys
 import time
 from collections import defaultdict
@@ -22,16 +24,17 @@ from msgspec.structs import replace
 
 from experiments.host_loss.machines import ISOLATED_BRIDGE, Machines, get_host
 from experiments.overlapping_faults.trial import Trial
+from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.initialization import initialize_cluster
 from gridtwin.cluster.layout import choose_multi_host_layout
-from gridtwin.errors import GridtwinError
+from gridtwin.errors import AuthenticationError, GridtwinError
 from gridtwin.log.administration import fetch_memberships
 from gridtwin.log.formatting import fetch_log_statuses
 from gridtwin.metadata.etcd import EtcdStore
 from gridtwin.metadata.etcd_reconfiguration import fetch_members, fetch_members_from_any, get_peer_url
 from gridtwin.metadata.factory import create_store
 from gridtwin.model.state import Reason
-from gridtwin.runtime.config import EstimationConfig
+from gridtwin.runtime.config import EstimationConfig, LogConfig
 from gridtwin.runtime.config_file import load_config
 from gridtwin.runtime.rpc import RpcPool
 from gridtwin.runtime.security import Security
@@ -40,6 +43,10 @@ from tests.rollout.support import run_command
 
 LAYOUT = replace(choose_multi_host_layout(120, 9), shard_count=2)
 REPAIR_TIMEOUT_S = 180
+
+
+def get_host_number(node):
+    return int(node.host.split(".")[-1])
 
 
 class HostTrial(Trial):
@@ -97,6 +104,10 @@ class HostTrial(Trial):
         gaps_s = sorted(round(end - start, 2) for start, end in itertools.pairwise(times_s))
         self.log(f"{len(times_s)} complete versions; longest gaps in s: {gaps_s[::-1][:4]}")
 
+    async def require_command(self, *arguments, options=()):
+        if status := await self.run_command(*arguments, options=options):
+            self.report_violation(f"{arguments} ended with {status=}")
+
     async def list_groups(self):
         """Return the members of etcd and of each shard, or None unless each has three that serve."""
         security = Security.from_config(config := load_config(self.config_path))
@@ -132,7 +143,7 @@ class HostTrial(Trial):
 
     async def restart_survivors(self, groups, lost_numbers):
         """For each group in turn, the host of its oldest member."""
-        for number in dict.fromkeys(int(group[0].host.split(".")[-1]) for group in groups):
+        for number in dict.fromkeys(get_host_number(group[0]) for group in groups):
             self.log("restart host", number)
             self.machines.kill([number])
             await asyncio.sleep(15)
@@ -155,7 +166,7 @@ async def lose_host(trial):
     environment = os.environ | {"GRIDTWIN_KEY_DIRECTORY": str(trial.directory / "keys")}
     backups = await asyncio.create_subprocess_exec(sys.executable, "-m", "gridtwin", *arguments, env=environment)
     try:
-        await lose_hosts(trial, [int((await trial.wait_for_members())[1][0].host.split(".")[-1])])
+        await lose_hosts(trial, [get_host_number((await trial.wait_for_members())[1][0])])
     finally:
         backups.terminate()
         trial.log("the backups ended with status", await backups.wait())
@@ -193,7 +204,7 @@ async def exchange_hosts(trial):
     await add_host(10, "site1", "--workers", "1", "--api-nodes", "1")
     for number, name in ((11, "etcd-0"), (12, "log-0-0"), (13, "sequencer-0")):
         old = next(node for node in nodes if node.name == name)
-        if (old_number := int(old.host.split(".")[-1])) not in trial.machines.processes:
+        if (old_number := get_host_number(old)) not in trial.machines.processes:
             continue
         await add_host(number, old.failure_domain, "--like", old.host)
         if name == "log-0-0":
@@ -222,17 +233,97 @@ async def starve_cores(trial):
         trial.log_gaps()
 
 
-SCHEDULES = {item.__name__: item for item in (lose_host, lose_site, partition_site, exchange_hosts, starve_cores)}
+async def return_hosts(trial):
+    """A member's host returns with its disk before, during and after its replacement. Then a survivor loses power."""
+    timeout_s = load_config(trial.config_path).log.replace_after_s
+    for is_paused, delay_s, group_index in ((False, 1, 1), (True, 8, 2), (False, 8, 0), (True, 0, 1)):
+        group = (await trial.wait_for_members())[group_index]
+        number, survivor_number = (get_host_number(node) for node in group[:2])
+        trial.log("pause" if is_paused else "kill", "host", number, f"for {timeout_s + delay_s} s")
+        with trial.machines.pause(number) if is_paused else trial.machines.power_off(number):
+            await asyncio.sleep(timeout_s + delay_s)
+        await trial.wait_for_members()
+        trial.log("kill host", survivor_number)
+        with trial.machines.power_off(survivor_number):
+            await asyncio.sleep(4)
 
 
-async def run_schedule(machines, system, directory, schedule):
+async def fail_relay(trial):
+    """Revocations, model changes and drains must take effect without the node that relays the polls."""
+    for index, signal_number in enumerate((signal.SIGSTOP, signal.SIGKILL)):
+        groups, profile = await trial.wait_for_members(), trial.directory / f"user-{index}.toml"
+        await trial.run_command(
+            "credentials", "issue", options=(f"user-{index}", "--role", "viewer", "--output", profile)
+        )
+        relay = groups[0][0]
+        trial.log(signal_number.name, relay.name)
+        with trial.machines.pause(get_host_number(relay), relay.name) as processes:
+            if signal_number == signal.SIGKILL:
+                for process in processes:
+                    process.kill()
+            await trial.run_command("credentials", "revoke", options=(f"user-{index}",))
+            with contextlib.suppress(AuthenticationError):
+                async with OperatorClient(profile) as client:
+                    await client.get_status()
+                trial.report_violation("a revoked credential is accepted")
+            statuses = await asyncio.gather(
+                trial.apply_model(trial.model.change_branch(5, rating_mva=500.0 + index)),
+                trial.run_command("log", "drain", options=(groups[1 + index][0].name, "--timeout-s", "60")),
+            )
+            if any(statuses):
+                trial.report_violation(f"the model change and the drain ended with {statuses=}")
+            await trial.require_command("log", "drain", options=(groups[1 + index][0].name, "--cancel"))
+    await trial.wait_for_members()
+
+
+async def readd_host(trial):
+    """A host is removed while it is off, returns with its disk and its old export, and is added again."""
+    node = (await trial.wait_for_members())[1][0]
+    number, export = get_host_number(node), trial.machines.directory / str(get_host_number(node)) / "grid"
+    with trial.machines.power_off(number):
+        await trial.run_command("cluster", "remove-host", options=(node.host, "--timeout-s", "1"))
+        await trial.require_command("cluster", "remove-host", options=(node.host,))
+    await asyncio.sleep(20)
+    await trial.wait_for_health()
+    with trial.machines.power_off(number):
+        await trial.require_command("cluster", "add-host", options=(node.host, "--output", export, "--workers", "1"))
+    await trial.wait_for_health(90)
+    number = get_host_number((await trial.wait_for_members())[1][0])
+    with trial.machines.power_off(number):
+        await trial.wait_for_members([number])
+    await trial.wait_for_health(90)
+
+
+async def restore_metadata(trial):
+    """The guide's procedure, after a repair has changed the members of etcd."""
+    number = get_host_number((await trial.wait_for_members())[0][0])
+    with trial.machines.power_off(number):
+        await trial.wait_for_members([number])
+    await trial.wait_for_health(90)
+    nodes = load_config(trial.config_path).get_nodes("etcd")
+    trial.machines.kill(numbers := sorted({get_host_number(node) for node in nodes}))
+    for node in nodes:
+        shutil.rmtree(trial.machines.directory / str(get_host_number(node)) / "data" / node.name)
+    trial.machines.start(numbers)
+    await asyncio.sleep(40)
+    await trial.require_command("metadata", "restore")
+    await trial.wait_for_members()
+
+
+SITE_SCHEDULES = lose_site, partition_site, exchange_hosts, starve_cores
+HOST_SCHEDULES = lose_host, return_hosts, fail_relay, readd_host, restore_metadata
+SCHEDULES = {item.__name__: item for item in SITE_SCHEDULES + HOST_SCHEDULES}
+
+
+async def run_schedule(machines, system, directory, names):
     trial = HostTrial(machines, system, directory)
     await trial.run_command("cluster", "bootstrap")
     await trial.wait_for_health(300)
     await trial.start()
     trial.log_gaps()
     try:
-        await schedule(trial)
+        for name in names:
+            await SCHEDULES[name](trial)
         await trial.check_everything()
     finally:
         await trial.stop()
@@ -241,20 +332,22 @@ async def run_schedule(machines, system, directory, schedule):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("schedule", choices=SCHEDULES)
+    parser.add_argument("schedules", nargs="+", choices=SCHEDULES)
     parser.add_argument("directory", type=Path)
     parser.add_argument("--bus-count", type=int, default=120)
+    parser.add_argument("--replace-after-s", type=float, default=LogConfig().replace_after_s)
     arguments = parser.parse_args()
     directory, numbers, system = arguments.directory.absolute(), range(1, 10), create_system(arguments.bus_count, 4)
-    has_sites = arguments.schedule != "lose_host"
+    has_sites = any(SCHEDULES[name] in SITE_SCHEDULES for name in arguments.schedules)
     hosts = [get_host(number) + f"@site{number % 3}" * has_sites for number in numbers]
     settings = {"data_directory": "../data", "estimation": EstimationConfig(version_interval_ms=200.0)}
+    settings["log"] = LogConfig(replace_after_s=arguments.replace_after_s)
     config_path = initialize_cluster(directory / "administrator" / "grid", system, LAYOUT, hosts=hosts, **settings)
     with Machines(config_path, directory) as machines:
         for number in numbers:
             machines.install(number)
         machines.start(numbers)
-        violations = asyncio.run(run_schedule(machines, system, directory, SCHEDULES[arguments.schedule]))
+        violations = asyncio.run(run_schedule(machines, system, directory, arguments.schedules))
     print(f"{len(violations)} violations")
     sys.exit(bool(violations))
 

@@ -1,10 +1,13 @@
 """Machines as network namespaces on one bridge, each with its own exported directory. It needs root."""
 
+import contextlib
 import os
 import shutil
 import signal
 import subprocess
 import sys
+
+import psutil
 
 from gridtwin.cluster.host_export import export_host_directory
 
@@ -80,3 +83,25 @@ class Machines:
         self.kill(numbers)
         for number in numbers:
             shutil.rmtree(self.directory / str(number) / "data", ignore_errors=True)
+
+    @contextlib.contextmanager
+    def power_off(self, number):
+        self.kill([number])
+        yield
+        self.start([number])
+
+    @contextlib.contextmanager
+    def pause(self, number, node_name=None):
+        """Stop the machine's processes, or those of one node, and yield them."""
+        root = psutil.Process(self.processes[number].pid)
+        if node_name:
+            root = next(child for child in root.children() if child.cmdline()[-1] == node_name)
+        processes = [root, *root.children(recursive=True)]
+        for process in processes:
+            process.suspend()
+        try:
+            yield processes
+        finally:
+            for process in processes:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    process.resume()

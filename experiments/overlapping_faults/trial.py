@@ -189,6 +189,8 @@ class Trial:
         """P1 and P2. With `may_refuse`, a read must be complete or refused."""
         expected = {name: set(rows) for name, rows in self.acknowledged.items()}
         filters = [{"gateway_id": name} for name in expected] + [{"sensor_id": name} for name in sensor_ids]
+        # A log node paces its scans, so the timeout of each request would otherwise have to cover all of them.
+        semaphore = asyncio.Semaphore(len(filters) if may_refuse else 4)
 
         async def check_filter(selector):
             rows = [
@@ -199,7 +201,7 @@ class Trial:
                 if selector.get("sensor_id", row[0]) == row[0]
             ]
             try:
-                async with self.connect(5 if may_refuse else 30) as client:
+                async with semaphore, self.connect(5 if may_refuse else 30) as client:
                     stored = await client.read_readings(self.start_us, get_system_time_us(), **selector)
             except GridtwinError as error:
                 if not (may_refuse and isinstance(error, UnavailableError)):

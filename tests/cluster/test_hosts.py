@@ -105,3 +105,40 @@ async def test_a_host_is_replaced_without_a_restart_of_another(small_system, tmp
         await wait_for_health()
         assert await fetch_version(path) > version
         assert "node_removed" in supervisors[old_host].get_log_path("worker-0").read_text()
+
+
+async def test_the_store_is_restored_with_exports_that_list_a_removed_etcd_member(small_system, tmp_path):
+    layout = Layout(1, worker_count=1, sequencer_count=1, api_count=1, history_count=0, whatif_count=0, metadata="etcd")
+    hosts = ["127.0.0.1", "127.0.0.2", "127.0.0.3"]
+    options = {
+        "hosts": hosts,
+        "base_port": allocate_ports(24),
+        "estimation": EstimationConfig(version_interval_ms=200.0),
+    }
+    path = initialize_cluster(tmp_path / "grid", small_system, layout, **options)
+
+    async def has_succeeded(*arguments):
+        return (await run_command(*arguments, path))[0] == 0
+
+    with contextlib.ExitStack() as stack:
+        supervisors = {}
+        for host in hosts:
+            await require_command("cluster", "export-host", path, host, "--output", tmp_path / host)
+            (tmp_path / host / "data").symlink_to(tmp_path / "grid" / "data")
+            supervisors[host] = stack.enter_context(Supervisor(tmp_path / host, host))
+        await wait_until(lambda: has_succeeded("cluster", "status"))
+        await require_command(
+            "cluster", "add-host", path, "127.0.0.4", "--like", hosts[0], "--output", tmp_path / "new"
+        )
+        supervisors["127.0.0.4"] = stack.enter_context(Supervisor(tmp_path / "new", "127.0.0.4"))
+        await asyncio.to_thread(supervisors["127.0.0.4"].wait_until_ready)
+        await require_command("cluster", "remove-host", path, hosts[0])
+        supervisors.pop(hosts[0]).stop()
+        version, nodes = await fetch_version(path), load_config(path).get_nodes("etcd")
+        for node in nodes:
+            supervisors[node.host].wipe_node(node.name, restart=False)
+        for node in nodes:
+            supervisors[node.host].start_node(node.name)
+        await wait_until(lambda: has_succeeded("metadata", "restore"))
+        await wait_until(lambda: has_succeeded("cluster", "status"))
+        assert await fetch_version(path) > version

@@ -10,7 +10,9 @@ import pytest
 
 from gridtwin.client.gateway import GatewayClient
 from gridtwin.client.operator import OperatorClient
-from gridtwin.cluster.initialization import get_profile_path
+from gridtwin.cluster.initialization import get_profile_path, initialize_cluster
+from gridtwin.cluster.layout import Layout
+from gridtwin.cluster.supervisor import Supervisor
 from gridtwin.model.assembly import build_system
 from gridtwin.model.frame import Evidence
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position, SensorKind
@@ -61,6 +63,40 @@ async def test_a_contradicted_report_returns_neither_in_an_outage_nor_after_a_re
     with type(supervisor)(supervisor.config_path) as supervisor:
         supervisor.wait_until_ready()
         assert (await get_breaker())["label"] == Label.UNKNOWN
+
+
+async def test_a_report_is_overruled_when_the_versions_with_its_state_are_lost(small_system, tmp_path):
+    """Q113. The report itself is on the shard of the readings, which keeps its disks."""
+    layout = Layout(shard_count=1, result_shard_count=1, worker_count=1, api_count=1, history_count=1, whatif_count=0)
+    config_path = initialize_cluster(tmp_path / "cluster", small_system, layout)
+    breaker_id = small_system.sensors.id[small_system.breakers.sensor_index[0]].decode()
+
+    async def get_reason():
+        await wait_for_complete_version(supervisor)
+        return get_whole_state(await client.get_update()).breakers[0]["reason"]
+
+    with Supervisor(config_path) as supervisor:
+        supervisor.wait_until_ready()
+        async with OperatorClient(get_profile_path(config_path, "operator"), timeout_s=TIMEOUT_S) as client:
+            await client.report_breaker(breaker_id, "open", reason="seen on site", duration_s=3600)
+            assert await get_reason() == Reason.OVERRIDE
+            lost_names = [node.name for node in supervisor.nodes if node.shard == 1]
+            supervisor.processes.stop(["worker-0"])
+            for name in lost_names:
+                supervisor.wipe_node(name, restart=False)
+            supervisor.processes.start([*lost_names, "worker-0"])
+            async with asyncio.timeout(TIMEOUT_S):
+                while "--confirm" not in (output := (await run_command("log", "accept-loss", config_path, 1))[1]):
+                    pass
+            status, output = await run_command("log", "accept-loss", config_path, 1, "--confirm", output.split()[-1])
+            assert status == 0, output
+            async with asyncio.timeout(TIMEOUT_S):
+                while (await run_command("cluster", "status", config_path))[0]:
+                    pass
+            assert await get_reason() != Reason.OVERRIDE
+            assert (await client.list_overrides())[0].overruled_at
+            await client.report_breaker(breaker_id, "open", reason="seen again", duration_s=3600)
+            assert await get_reason() == Reason.OVERRIDE
 
 
 @pytest.fixture

@@ -4,9 +4,12 @@ etcd checks them only when a connection opens, so a member restarts when they ch
 """
 
 import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 from gridtwin.files import write_file_atomically
+from gridtwin.metadata.etcd_reconfiguration import list_initial_members
 from gridtwin.runtime.certificates import get_etcd_peer_name
 from gridtwin.runtime.context import NodeContext
 
@@ -14,6 +17,8 @@ REVOCATION_LIST_NAME = "revoked.crl"
 POLL_INTERVAL_S = 0.5
 RESTART_INTERVAL_S = 5.0
 """Between the restarts of two members, so that the others keep their quorum."""
+MAX_QUORUM_WAIT_S = 20.0
+"""A member that stays down must not keep a revoked certificate valid."""
 
 
 class AccessRules(NamedTuple):
@@ -43,10 +48,20 @@ def save_access_rules(context: NodeContext) -> AccessRules:
     return rules
 
 
-async def wait_for_other_rules(context: NodeContext, rules: AccessRules) -> None:
-    """Return when it is this member's turn to restart."""
+async def wait_for_other_rules(
+    context: NodeContext, rules: AccessRules, are_peers_a_quorum: Callable[[], Awaitable[bool]]
+) -> None:
+    """Return when it is this member's turn to restart. Time counts only while the peers can do without it."""
     while _get_access_rules(context) == rules:
         await asyncio.sleep(POLL_INTERVAL_S)
     # The first pause lets the command that has made the change finish.
     earlier_count = sum(node.name < context.node.name for node in context.config.get_nodes("etcd"))
-    await asyncio.sleep(RESTART_INTERVAL_S * (1 + earlier_count))
+    remaining_s = RESTART_INTERVAL_S * (1 + earlier_count)
+    if len(list_initial_members(context.config)) == 1:
+        return await asyncio.sleep(remaining_s)
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(remaining_s + MAX_QUORUM_WAIT_S):
+            while remaining_s > 0:
+                await asyncio.sleep(POLL_INTERVAL_S)
+                if await are_peers_a_quorum():
+                    remaining_s -= POLL_INTERVAL_S
