@@ -305,8 +305,9 @@ async def restore_metadata(trial):
     for node in nodes:
         shutil.rmtree(trial.machines.directory / str(get_host_number(node)) / "data" / node.name)
     trial.machines.start(numbers)
-    await asyncio.sleep(40)
-    await trial.require_command("metadata", "restore")
+    async with asyncio.timeout(REPAIR_TIMEOUT_S):
+        while await trial.run_command("metadata", "restore"):
+            await asyncio.sleep(5)
     await trial.wait_for_members()
 
 

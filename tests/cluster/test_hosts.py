@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import shutil
 
 import pytest
 from msgspec.structs import replace
@@ -107,6 +108,7 @@ async def test_a_host_is_replaced_without_a_restart_of_another(small_system, tmp
         assert "node_removed" in supervisors[old_host].get_log_path("worker-0").read_text()
 
 
+@pytest.mark.skipif(shutil.which("etcd") is None, reason="etcd is not on PATH; `make test` installs it")
 async def test_the_store_is_restored_with_exports_that_list_a_removed_etcd_member(small_system, tmp_path):
     layout = Layout(1, worker_count=1, sequencer_count=1, api_count=1, history_count=0, whatif_count=0, metadata="etcd")
     hosts = ["127.0.0.1", "127.0.0.2", "127.0.0.3"]

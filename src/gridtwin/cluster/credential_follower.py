@@ -56,8 +56,10 @@ class CredentialFollower:
 
     @property
     def _sources(self) -> list[NodeConfig]:
+        """An etcd node with an empty disk needs the present list of nodes before it can start or find the store."""
         own = self._context.node
-        sources = exchange.select_sources(self._context.config, own.shard or 0) if self._is_public else []
+        has_sources = self._is_public or own.role == "etcd"
+        sources = exchange.select_sources(self._context.config, own.shard or 0) if has_sources else []
         return [node for node in sources if node.name != own.name]
 
     async def run(self) -> None:
@@ -110,7 +112,7 @@ class CredentialFollower:
                 )
                 self._record_sources.add(node)
 
-        if self._needs_records() and len(self._record_sources) < SOURCE_COUNT:
+        if self._is_public and self._needs_records() and len(self._record_sources) < SOURCE_COUNT:
             await asyncio.gather(*map(ask_node, set(self._sources) - self._record_sources))
 
     def _get_registry(self, request: exchange.GetRegistry) -> exchange.RegistryReply:
