@@ -1,0 +1,45 @@
+# Accuracy of versions that are scheduled by steps
+
+## Problem
+
+After [the change of scheduling](attempt-scheduling.md), single scaled-down runs had an `error_ratio` of 1.4 to 2.05, and one a `faulted_area_error_ratio` of 8.5.
+The suspect was the version exactly at a step. It has a fault (E40), but that is not what raised the ratios in the runs below.
+
+## The high ratios are single voltages (E41)
+
+Four recorded runs of seed 1, none with a violation, and none of their 1,033 versions with a false value:
+
+| Run | `error_ratio` | Worst sample | Its cause | `faulted_area_error_ratio` |
+|---|---|---|---|---|
+| 2,500 buses, nine node faults | 5.14 | 11.2, 151 ms after a step | Two buses, 0.047 pu off with a sigma of 0.020 | 1.07 |
+| The same again | 1.18 | 1.27 | The same sample came 43 ms later, and lacked that error | 1.12 |
+| A tenth of the storm | 1.53 | 2.4, 246 ms after a step | A few buses, 0.006 pu off with a sigma of 0.005; not traced further | |
+| That with Poisson steps | 1.20 | 1.44, 30 ms after a step | Five inferred flows; the worst 10 MW off with a sigma of 13 | |
+
+Errors beyond 3 sigma had no share in the excess of any of these. The 8.5 and the Poisson run's 1.87 did not recur.
+
+In the first row, the only voltage sensor behind a transformer sent one noisy reading, 6.3 sigma low. A moved tap was the cheapest explanation, so the estimate followed the reading for 0.8 s, with a sigma that covers
+the alternative. The reference never gets noisy readings, and knows these voltages to 0.00015 pu, so two buses outweigh the other 2,498. In a small test, a reading that is 8 sigma off is discounted instead.
+A replay of b71dd33 gives the same wrong value at the same time. Nor does the scheduling make such versions more frequent: the norm of the voltage errors exceeded 2.5 times its median
+in 3.2 and 4.0% of the versions at intervals of 50 ms (seeds 1 and 2), and in 3.7 and 0% of those scheduled by steps. With five samples, about one such run in six has one of them.
+
+Making the tap wait for a second reading was not tried. It would delay real taps, and needs the generated instances to judge.
+
+## Sigmas at the time of a step are too narrow (E40)
+
+In that version no periodic reading shows the step. The [lag term](sigma-calibration.md) is a mean over time, plus a multiple of the movement that has been seen, and here the least has been seen.
+Percent of all published values beyond 3 sigma, in replays without exemptions (`python -m benchmarks.replay.step_versions`); the target is 1:
+
+| | Every 50 ms: first version after a step | By steps: first version (the worst one) | By steps: all versions | First version, with the patch |
+|---|---|---|---|---|
+| A tenth of the storm, 26 steps a second | 0.50 | 0.98 (2.1) | 0.41 | 0.81 |
+| That with 5.2 steps a second, seed 2 | 0.71 | 1.33 (5.5) | 0.53 | 1.17 |
+| That with clean telemetry at 200,000 readings/s, seed 1 | 0.84, in a shorter replay | 1.00 (4.2) | 0.60 | 0.92 |
+| 2,500 buses, seed 2 | 0.38, in a longer replay | 0.62 (3.1) | 0.35 | 0.56 |
+
+The excess is in angles and flows. No such version had a false value that is not exempt, and the four runs above had 99.56% or more within 3 sigma.
+
+- **Counting the newest change a second time** (`experiments/newest_change_variance.patch`) lost. It gains about a tenth, and puts up to 0.8 points more of all values within one sigma, where 76% are the limit.
+  The worst versions hardly improve (5.5 to 5.3%).
+- **A factor for these versions alone** is the next thing to try. In the second row, sigmas 1.15 times as wide give 0.89%, and 1.3 times 0.58%, but then 82% are within one sigma.
+  An area far from the step cannot recognize such a version, so the sequencer would have to say so in `RunAttempt`.
