@@ -121,9 +121,11 @@ async def test_the_urgent_requests_of_one_attempt_expedite_the_commits_once():
 async def test_each_step_is_reported_once_and_only_to_the_leader():
     service = create_service()
     add_flushes(service, -0.2, [("v", -0.25, 1.0)])
-    assert service._get_progress(ProgressRequest(True)).step_times_us[-1] == NOW_US
+    assert service._get_progress(ProgressRequest(True, 0)).step_times_us[-1] == NOW_US
     add_flushes(service, -0.1, [("v", -0.15, 1.0)])
     add_flushes(service, -0.02, [("v", -0.05, 0.0)])
-    assert service._get_progress(ProgressRequest(False)) == ShardProgress(NOW_US - 20_000, [])
-    assert service._get_progress(ProgressRequest(True)).step_times_us == [NOW_US - 50_000]
-    assert service._get_progress(ProgressRequest(True)).step_times_us == []
+    assert service._get_progress(ProgressRequest(False, 0)) == ShardProgress(
+        NOW_US - 20_000, [], 20_000, len(GATEWAY_IDS), len(GATEWAY_IDS)
+    )
+    assert service._get_progress(ProgressRequest(True, 0)).step_times_us == [NOW_US - 50_000]
+    assert service._get_progress(ProgressRequest(True, 0)).step_times_us == []

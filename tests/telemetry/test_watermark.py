@@ -103,3 +103,12 @@ def test_two_late_gateways_hold_nothing_back_however_few_there_are():
     headers["reported_from_us"] = headers["reported_until_us"] - 100_000
     tracker.add_entry(headers.tobytes(), START_US)
     assert tracker.compute_watermark_us(START_US) == START_US
+
+
+def test_only_awaited_gateways_count_as_behind():
+    tracker, headers = WatermarkTracker(), np.zeros(GATEWAY_COUNT, HEADER_DTYPE)
+    headers["size"], headers["gateway_index"] = HEADER_SIZE, np.arange(GATEWAY_COUNT)
+    delays_us = DELAY_US + 400_000 * select_gateways(10) + 1_000_000 * select_gateways(2)
+    headers["reported_until_us"], headers["reported_from_us"] = START_US - delays_us, START_US - delays_us - 100_000
+    tracker.add_entry(headers.tobytes(), START_US)
+    assert tracker.count_gateways(START_US, START_US - PUNCTUAL_LAG_US) == (8, GATEWAY_COUNT)

@@ -148,3 +148,14 @@ def test_a_step_fetches_its_frames_while_a_periodic_attempt_is_being_solved():
     world, delay_s = simulate_steps(configure_world, 40, (1.0, 1.3))
     assert delay_s < 0.06 + 0.1 + 2 * 0.15 + 0.03
     assert {len(manifest.parts) for time_s, manifest in world.commits if time_s > 2} == {len(WORKERS)}
+
+
+@pytest.mark.parametrize(("late_count", "is_awaited"), [(12, False), (13, True)])
+def test_a_shard_is_awaited_only_if_its_late_gateways_are_over_3_percent_of_all(late_count, is_awaited):
+    def configure_world(world):
+        set_watermark(world, lambda clock_us: clock_us - LAG_US)
+        world.late_gateways[1] = late_count, 700_000
+
+    world, max_delay_s = simulate_steps(configure_world, 20, (1.0, 1.3))
+    assert max_delay_s > 0.7 if is_awaited else max_delay_s < LAG_US / 1e6 + 0.03 + 0.03
+    assert not {manifest.as_of_us for time_s, manifest in world.commits if time_s > 3} & world.incomplete_times_us

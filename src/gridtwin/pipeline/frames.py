@@ -9,7 +9,7 @@ import structlog
 from gridtwin.errors import UnavailableError
 from gridtwin.model.frame import Frame
 from gridtwin.telemetry.client import RETRY_DELAY_S, FrameClient
-from gridtwin.versions.messages import FRAME_TIMEOUT_S
+from gridtwin.versions.messages import FRAME_TIMEOUT_S, RunAttempt
 
 DELAY_REPORT_S = 0.25
 """A longer wait is reported, which must happen well before the sequencer's shortest attempt timeout."""
@@ -29,11 +29,9 @@ class FrameFetcher:
 
     async def fetch_frames(
         self,
-        as_of_us: int,
-        lead_us: int | None,
+        attempt: RunAttempt,
         previous_cuts: Mapping[int, bytes],
         report_delay: Callable[[], object],
-        is_first: bool,
         handle_frames: Callable[[Mapping[int, Frame]], Awaitable[None]],
     ) -> tuple[dict[int, Frame | None], dict[int, bytes]]:
         """Return the frame and cut of each area in `previous_cuts`. An area without a frame keeps its cut.
@@ -41,6 +39,7 @@ class FrameFetcher:
         The first attempt of a generation waits longer for failed shards: this worker may have been the one cut off.
         `handle_frames` gets each healthy shard's frames as soon as they arrive.
         """
+        is_first = attempt.generation is not None
         shard_areas: dict[int, list[int]] = defaultdict(list)
         for area in previous_cuts:
             shard_areas[area % self._shard_count].append(area)
@@ -49,8 +48,7 @@ class FrameFetcher:
             if shard in self._failed_shards and not is_first and not self._probes[shard].done():
                 continue
             distinct_cuts = sorted({previous_cuts[area] for area in areas} - {b""})
-            shard_lead_us = None if shard in self._failed_shards else lead_us
-            task = asyncio.create_task(self._fetch_shard(shard, areas, as_of_us, shard_lead_us, distinct_cuts))
+            task = asyncio.create_task(self._fetch_shard(shard, areas, attempt, distinct_cuts))
             requests[shard] = self._probes[shard] = task
         suspect = [task for shard, task in requests.items() if shard in self._failed_shards]
         healthy = {task: shard for shard, task in requests.items() if shard not in self._failed_shards}
@@ -75,8 +73,12 @@ class FrameFetcher:
         return frames, cuts
 
     async def _fetch_shard(
-        self, shard: int, areas: list[int], as_of_us: int, lead_us: int | None, previous_cuts: list[bytes]
+        self, shard: int, areas: list[int], attempt: RunAttempt, previous_cuts: list[bytes]
     ) -> tuple[list[Frame], bytes] | None:
+        lead_us = None if shard in self._failed_shards else attempt.lead_us
+        if lead_us is not None and shard in attempt.late_shards:
+            await asyncio.sleep(lead_us / 1e6)  # Its punctual gateways report as those of the other shards do.
+            lead_us = None
         get_time_s = asyncio.get_running_loop().time
         deadline_s = get_time_s() + FRAME_TIMEOUT_S
         while True:
@@ -84,7 +86,7 @@ class FrameFetcher:
                 reply = await self._client.fetch_frames(
                     shard,
                     areas,
-                    as_of_us,
+                    attempt.as_of_us,
                     previous_cuts,
                     max(deadline_s - get_time_s(), RETRY_DELAY_S),
                     self._model_hash,

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from gridtwin.errors import GridtwinError
 from gridtwin.telemetry.client import FrameClient
-from gridtwin.telemetry.messages import ShardProgress
+from gridtwin.telemetry.messages import ProgressRequest, ShardProgress
 
 MIN_POLLING_INTERVAL_S = 0.025
 MAX_POLLS_PER_S = 400
@@ -22,6 +22,7 @@ async def poll_shards(
     client: FrameClient,
     shard_count: int,
     is_leader: Callable[[], bool],
+    get_median_lag_us: Callable[[], int],
     handle_progress: Callable[[int, ShardProgress | None], None],
 ) -> None:
     """Run until cancelled. `handle_progress` gets None for a shard of which no replica has answered."""
@@ -31,7 +32,8 @@ async def poll_shards(
         while True:
             polled_at_s = get_time_s()
             try:
-                progress = await client.get_progress(shard, is_leader(), POLL_TIMEOUT_S)
+                request = ProgressRequest(is_leader(), get_median_lag_us())
+                progress = await client.get_progress(shard, request, POLL_TIMEOUT_S)
             except GridtwinError:  # Log nodes of release 0.4.0 refuse the request.
                 progress = None
             handle_progress(shard, progress)

@@ -5,11 +5,13 @@ follows the shards' watermarks. See journal/attempt-scheduling.md.
 """
 
 import math
+import statistics
 from typing import NamedTuple
 
 from gridtwin.protocol.batch import MAX_CLOCK_LEAD_US
 from gridtwin.runtime.config import EstimationConfig
 from gridtwin.telemetry.messages import ShardProgress
+from gridtwin.telemetry.watermark import TOLERATED_LATE_SHARE
 from gridtwin.versions.messages import IDLE_VERSION_INTERVAL_S
 
 MAX_EXTRA_LAG_US = 1_500_000
@@ -22,6 +24,8 @@ EARLY_START_US = 25_000
 Its requests wait on the log nodes, which apply the earlier readings meanwhile."""
 STALL_TIMEOUT_S = 0.05
 """A watermark that has not advanced for this long, beyond the polling interval, is not expected to advance soon."""
+LATE_SHARD_MARGIN_US = 50_000
+"""A shard is late if its lag exceeds the median by this much. Half of the gateways of a stalled one are then behind."""
 STEP_NOTICE_S = 0.1
 """A step is known about this long before its attempt is due. A periodic attempt is postponed by as much."""
 FOLLOW_UP_FACTOR = 2.0
@@ -43,6 +47,7 @@ class AttemptPlan(NamedTuple):
     lead_us: int | None
     """As in RunAttempt."""
     is_urgent: bool
+    late_shards: tuple[int, ...]
 
 
 class _Watermark(NamedTuple):
@@ -59,6 +64,7 @@ class AttemptSchedule:
         self.min_interval_s = settings.version_interval_ms / 1000
         self._stall_timeout_s = STALL_TIMEOUT_S + polling_interval_s
         self._watermarks: dict[int, _Watermark] = {}
+        self._progress: dict[int, ShardProgress] = {}
         self._step_times_us: set[int] = set()
         self._started_at_s = self._solved_at_s = self._step_started_at_s = -math.inf
         """Of the newest attempt, and of the newest that was the first to cover a step."""
@@ -67,13 +73,27 @@ class AttemptSchedule:
         """Without `progress`, no replica of `shard` has answered, and attempts do not wait for it."""
         if progress is None:
             self._watermarks.pop(shard, None)
+            self._progress.pop(shard, None)
             return
+        self._progress[shard] = progress
         previous = self._watermarks.get(shard)
         advanced_at_s = previous.advanced_at_s if previous and progress.watermark_us <= previous.time_us else now_s
         self._watermarks[shard] = _Watermark(progress.watermark_us, advanced_at_s)
         self._step_times_us.update(progress.step_times_us)
         while len(self._step_times_us) > MAX_PENDING_STEP_COUNT:
             self._step_times_us.remove(max(self._step_times_us))
+
+    def get_median_lag_us(self) -> int:
+        """Of the shards whose gateways are reporting."""
+        lags_us = [progress.lag_us for progress in self._progress.values() if progress.gateway_count]
+        return statistics.median_low(lags_us) if lags_us else self._min_lag_us
+
+    def _find_late_shards(self) -> tuple[int, ...]:
+        """Return the shards that are not awaited, because what holds them back is a small share of all gateways."""
+        max_lag_us = self.get_median_lag_us() + LATE_SHARD_MARGIN_US
+        counts = {shard: item.behind_count for shard, item in self._progress.items() if item.lag_us > max_lag_us}
+        tolerated_count = TOLERATED_LATE_SHARE * sum(item.gateway_count for item in self._progress.values())
+        return tuple(counts) if sum(counts.values()) <= tolerated_count else ()
 
     @property
     def has_pending_step(self) -> bool:
@@ -98,7 +118,8 @@ class AttemptSchedule:
         oldest_us = newest_us - min(self.extra_lag_us + MAX_LAG_STEP_US, MAX_EXTRA_LAG_US)
         complete_us = expected_us = newest_us
         reachable_us = newest_us + EARLY_START_US * bool(self._watermarks)
-        for time_us, advanced_at_s in self._watermarks.values():
+        late_shards = self._find_late_shards()
+        for time_us, advanced_at_s in (item for shard, item in self._watermarks.items() if shard not in late_shards):
             is_advancing = now_s - advanced_at_s <= self._stall_timeout_s
             elapsed_us = int((now_s - advanced_at_s) * 1e6) * is_advancing
             complete_us, expected_us = min(complete_us, time_us), min(expected_us, time_us + elapsed_us)
@@ -122,7 +143,7 @@ class AttemptSchedule:
         if is_new_step:
             self._step_started_at_s = now_s
         lead_us = max(as_of_us - expected_us, 0) if as_of_us <= target_us else None
-        return AttemptPlan(as_of_us, lead_us, is_isolated_step and not self.has_search_backlog)
+        return AttemptPlan(as_of_us, lead_us, is_isolated_step and not self.has_search_backlog, late_shards)
 
     def _get_due_time_s(self, has_due_step: bool, is_new_step: bool) -> float:
         """A due step that is not new has arrived late, or was reported after its attempt had started."""

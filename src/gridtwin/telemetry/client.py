@@ -72,8 +72,7 @@ class FrameClient:
         frames = split_frames(areas, decode_columns(response.columns, response.reports))
         return FrameSet(frames, response.cut, response.newest_event_time_us)
 
-    async def get_progress(self, shard: int, takes_steps: bool, timeout_s: float) -> ShardProgress:
-        request = ProgressRequest(takes_steps)
+    async def get_progress(self, shard: int, request: ProgressRequest, timeout_s: float) -> ShardProgress:
         return await self._shard_client.call(
             shard, request, ShardProgress, timeout_s, hedge_delay_s=PROGRESS_HEDGE_DELAY_S, channel="progress"
         )

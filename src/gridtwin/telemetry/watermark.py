@@ -52,7 +52,7 @@ def _record_flushes(gateways: RecordArray, payload: ByteArray, now_us: int) -> i
 
 
 @compile_kernel
-def _compute_watermark(gateways: RecordArray, now_us: int) -> int:
+def _compute_watermark(gateways: RecordArray, now_us: int, expected_us: int) -> tuple[int, int, int]:
     rows: Int64Array = np.empty(len(gateways), np.int64)
     delays_us: Int64Array = np.empty(len(gateways), np.int64)
     live_count = count = 0
@@ -70,13 +70,14 @@ def _compute_watermark(gateways: RecordArray, now_us: int) -> int:
         overdue_count += now_us > gateways[row]["until_us"] + gateways[row]["interval_us"] + usual_us
     excess_count = max(overdue_count - max(OUTAGE_SHARE * live_count, TOLERATED_LATE_COUNT), 0.0)
     timeout_us = usual_us + GRACE_US + int(SILENCE_PER_SHARE_US * excess_count / max(live_count, 1))
-    watermark_us = now_us
+    watermark_us, behind_count = now_us, 0
     for row in rows[:count]:
         gateway = gateways[row]
         is_punctual = gateway["delay_us"] <= usual_us + GRACE_US
         if is_punctual and now_us <= gateway["until_us"] + gateway["interval_us"] + timeout_us:
             watermark_us = min(watermark_us, gateway["until_us"])
-    return int(watermark_us)
+            behind_count += gateway["until_us"] < expected_us
+    return int(watermark_us), int(behind_count), live_count
 
 
 class WatermarkTracker:
@@ -95,4 +96,8 @@ class WatermarkTracker:
 
     def compute_watermark_us(self, now_us: int) -> int:
         """Return `now_us` if no gateway is awaited. The result falls when more gateways turn out to be late."""
-        return _compute_watermark(self._gateways, now_us)
+        return _compute_watermark(self._gateways, now_us, 0)[0]
+
+    def count_gateways(self, now_us: int, expected_us: int) -> tuple[int, int]:
+        """Return how many gateways hold the watermark below `expected_us`, and how many are reporting."""
+        return _compute_watermark(self._gateways, now_us, expected_us)[1:]
