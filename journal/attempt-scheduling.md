@@ -90,6 +90,31 @@ CPU in ms for one attempt of one shard at the storm's rate (350,000 sensors, 8 r
   no call of their own, so they stay in every part.
 - Scheduler slices of 0.5 ms for all live nodes gained nothing beyond noise, on 5 cores and in the full storm.
 
+## An independent test
+
+**One late area delayed every version.** A shard tolerates 3% of its own gateways, where 0.4.0 tolerated 3% of all. With the 25 shards that are recommended for a storm,
+8 late gateways of 6,000 thus added up to 1.5 s to every step. Each shard now reports how many gateways hold it behind the median shard, and the sequencer ignores late shards
+while those are at most 3% of all. With 2 shards and 9 of 300 clocks 0.8 s slow, median freshness fell from 1,332 to 362 ms, in one run each on overloaded cores.
+A larger tolerance in each shard was rejected: with 100 shards it would ignore a delay of a third of all gateways. More late gateways than 3% still delay every area.
+
+Scenarios ran with 1,200 buses on 4 shared cores. None had a violation.
+
+| Scenario | Longest version gap, ms |
+|---|---|
+| `faults`; `one_way_partitions` with TLS | 826; 767 |
+| `disk_faults`, twice | 9,415 and 11,580, with overlapping faults; in the first, etcd had lost its quorum |
+| `torn_snapshot` and `rolling_restart` with TLS | 9,949 and 24,997; only 5 of the 21 restarts were applied |
+| Single gateways with clocks 0.9 s off, a reboot or 60 times the noise, and chattering breakers | 1,431 |
+
+All but the first row shared their cores with a second cluster, and the host withheld up to 3.8 cores. They show that labels hold under starvation, but
+neither confirm nor refute the limit of 1 s. They must be repeated on free cores, as must `stall` and `starved_gateways`.
+
+**The rolling upgrade from 0.4.0** ran twice with TLS, under the gateways and clients of 0.4.0's benchmark; only the second load lasted to its end. No reading was lost.
+
+- Versions paused for 10.1 s while the workers started, and for 1.6 s when the second API node stopped, 2 s after the first was ready. The cause of the latter is unknown.
+- Two what-ifs had another result when repeated with their actions reversed (P10). Probably a node of each release computed one; the record was not checked for that.
+- Log nodes of 0.4.0 could not start a scanner from the new files, whose job runner expects a socket. By reading, the same holds for render and compaction processes.
+
 ## What remains
 
 1. **Independent steps** pay for an interval, and the pacing for searches makes that 220 ms: in the slowest 1% above, the wait for an as-of time was 133 ms. The pacing now ends with the backlog, but is not graded.
