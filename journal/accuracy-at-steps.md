@@ -43,3 +43,9 @@ The excess is in angles and flows. No such version had a false value that is not
   The worst versions hardly improve (5.5 to 5.3%).
 - **A factor for these versions alone** is the next thing to try. In the second row, sigmas 1.15 times as wide give 0.89%, and 1.3 times 0.58%, but then 82% are within one sigma.
   An area far from the step cannot recognize such a version, so the sequencer would have to say so in `RunAttempt`.
+
+## The scheduling's tests against those that they replaced
+
+Five cases were added to `test_watermark.py` and `test_scheduling.py`, and passed at once: a delay of 900 ms that falls in stages, one late gateway among six, a watermark that advances 4 s late,
+the loss of a worker alone, and a lasting delay across the crash of a worker or the leader. Two of the earlier assertions are reversed by design: a short delay is now awaited, and so is the outage of
+half of the gateways, for at most 0.7 s. Attempts with many late gateways are no longer discarded; the tests require instead that none is committed during a lasting delay.

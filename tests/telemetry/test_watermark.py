@@ -112,3 +112,24 @@ def test_only_awaited_gateways_count_as_behind():
     headers["reported_until_us"], headers["reported_from_us"] = START_US - delays_us, START_US - delays_us - 100_000
     tracker.add_entry(headers.tobytes(), START_US)
     assert tracker.count_gateways(START_US, START_US - PUNCTUAL_LAG_US) == (8, GATEWAY_COUNT)
+
+
+def test_the_watermark_follows_each_change_of_a_lasting_delay():
+    ages_us, behind_counts = simulate_flushes(
+        12, lambda time_us: time_us - (900_000 if 2e6 < time_us < 5e6 else 200_000 if time_us < 10e6 else 0)
+    )
+    assert not behind_counts[get_ticks(3, 12)].any()
+    assert ages_us[get_ticks(3, 5)].min() > 900_000
+    assert ages_us[get_ticks(5.05, 10)].max() <= 200_000 + PUNCTUAL_LAG_US
+    assert ages_us[get_ticks(10.05, 12)].max() <= PUNCTUAL_LAG_US
+
+
+def test_one_late_gateway_of_six_does_not_prolong_the_delay_of_three_others():
+    def get_sent_until_us(time_us):
+        delays_us = np.zeros(GATEWAY_COUNT)
+        delays_us[0], delays_us[1:4] = 1_200_000, 200_000 * (2e6 < time_us < 4.5e6)
+        return np.where(select_gateways(6), time_us - delays_us, -START_US)
+
+    ages_us, _ = simulate_flushes(7, get_sent_until_us)
+    assert ages_us[get_ticks(3, 4.5)].min() > 200_000
+    assert ages_us[get_ticks(4.55, 7)].max() <= PUNCTUAL_LAG_US

@@ -159,3 +159,45 @@ def test_a_shard_is_awaited_only_if_its_late_gateways_are_over_3_percent_of_all(
     world, max_delay_s = simulate_steps(configure_world, 20, (1.0, 1.3))
     assert max_delay_s > 0.7 if is_awaited else max_delay_s < LAG_US / 1e6 + 0.03 + 0.03
     assert not {manifest.as_of_us for time_s, manifest in world.commits if time_s > 3} & world.incomplete_times_us
+
+
+def test_the_loss_of_a_worker_adds_no_lag_while_the_gateways_are_punctual():
+    async def run_scenario(world):
+        set_watermark(world, lambda clock_us: clock_us - LAG_US)
+        await asyncio.sleep(3)
+        world.inject_fault("isolate", WORKERS[1])
+        await asyncio.sleep(5)
+
+    world = run_simulation(run_scenario, 0)
+    check_safety(world)
+    assert max(list_ages_s(world, 4, 8)) < 0.25
+    assert world.declined_count == 0
+
+
+def test_the_extra_lag_is_bounded_while_the_watermark_advances_4_s_late():
+    async def run_scenario(world):
+        set_watermark(world, lambda clock_us: clock_us - (4_000_000 if clock_us > 5_000_000 else LAG_US))
+        await asyncio.sleep(10)
+
+    world = run_simulation(run_scenario, 0)
+    check_safety(world)
+    assert max(list_ages_s(world, 2, 10)) == pytest.approx(0.1 + MAX_EXTRA_LAG_US / 1e6, abs=0.06)
+    assert world.declined_count == 0
+
+
+@pytest.mark.parametrize("is_storm", [True, False])
+@pytest.mark.parametrize("role", ["worker", "sequencer"])
+def test_a_lasting_delay_is_still_awaited_after_the_crash_of_a(role, is_storm):
+    async def run_scenario(world):
+        world.is_storm = is_storm
+        set_watermark(world, lambda clock_us: clock_us - 900_000)
+        await asyncio.sleep(4)
+        world.inject_fault("crash", WORKERS[1] if role == "worker" else world.leader)
+        await asyncio.sleep(4)
+
+    for seed in range(3):
+        world = run_simulation(run_scenario, seed)
+        check_safety(world)
+        assert list_ages_s(world, 7, 8)
+        assert not {manifest.as_of_us for time_s, manifest in world.commits if time_s > 3} & world.incomplete_times_us
+        assert world.declined_count == 0
