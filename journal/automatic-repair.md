@@ -86,11 +86,42 @@ That is one run each on a shared machine. The same overload kept a new cluster's
 
 **With both changes,** a site was repaired in 68 s, and the host of a replica in 67 s, while `backup --interval-s 40` wrote four snapshots. No loss or restart left a gap over 0.83 s, but the site's return left 2.9 s.
 **Their read-back is incomplete.** It reads all 66 gateways at once, and 13 and 7 of those were still refused after 30 s, because 16 scans were waiting. The others lacked nothing. Two earlier runs of that size had needed 10 and 24 s for all.
-The shared disk took up to 1.3 s for a sync meanwhile; whether that or a change of the scans is the cause was not found.
+The shared disk took up to 1.3 s for a sync meanwhile; the next section has the cause.
+
+## Independent check
+
+A model-run check followed the guide on the nine machines, with `replace_after_s = 20`. Other tests ran on the same four cores, and a sync took up to 3.9 s.
+
+**The scans have not regressed.** One shard, 66 gateways and 45 s of readings, with both commits running at the same time, once:
+
+| | b71dd33 | 7a6a61a0 |
+|---|---|---|
+| CPU of the log nodes' threads for one gateway, 20 in turn | 58 ms | 42 ms |
+| All 66 at once | 8.2 s | 6.1 s |
+
+A scan reads its whole shard for the period, and a node gives all scans 0.15 cores. For 300 s of readings, 33 gateways on a shard then need about 20 s of its three replicas by calculation, before hedged copies.
+The trial started all 66 with one timeout of 30 s. It now reads four at a time: none of 66 was refused, but 1.1 million readings took 102 s, probably because one replica of one shard then serves them at any time.
+
+| Schedule | Result |
+|---|---|
+| `fail_relay`: the relaying etcd node is paused, then killed | A revocation, a drain and a model change took effect both times. Paused, the longest gap was 0.38 s. |
+| `return_hosts`: four hosts are killed or paused around the timeout, and return with their disks; each time a survivor then loses power | One replica and one etcd member were replaced, the latter as its host was starting. With the first row, none of 679,520 readings was lost. |
+| `readd_host`: a host is removed while it is off, returns with its old export, and is added again | It was refused; its new spare later replaced a member |
+| `restore_metadata`, after etcd was repaired | The first `metadata restore` failed (second fault below), and its repetition worked. With the third row, none of 744,009 readings was lost. |
+
+Three faults were found and fixed:
+
+- **An etcd node ended with an empty error** at its restart for a revocation. By its timing, the server exited just as the stop timeout fired, and `kill` raised `ProcessLookupError`; the test reproduces that.
+- **The members restarted by the clock alone,** so the next one stopped while that node was down, and versions stopped for over 10 s. Their countdown now runs only while the peers are a quorum, with 20 s of extra wait at most.
+- **The store could not be restored after `remove-host` of an etcd host.** An emptied etcd node had only its export's list, and waited for the removed member for ever. It now asks the log and API nodes for the registry.
+
+Gaps of up to 20 s remained whenever hosts started, or the disk stalled. Log nodes and etcd were slow together, which points to the shared cores and disk.
+Only `readd_host` was repeated, with the fixes, 66 gateways and little other work on the cores: its longest gap fell from 15.3 to 0.70 s, and nothing was lost.
 
 ## What remains
 
-- Repeat `lose_site` and `lose_host` with `--bus-count 400` on a quiet machine, for the read-back above.
+- Repeat `fail_relay` and `return_hosts` on a quiet machine, for their gaps.
+- A removed host that returns is not told why it is refused, and keeps opening connections. By reading, a worker, sequencer, history or what-if node with an empty disk needs a new export once its own lists fewer than two present etcd members.
 - Moving members back leaves gaps of 1.1 to 2.9 s. The cause is not known; all shards and etcd move within seconds of each other.
 - **Nothing was run at full size.** A spare is a member within seconds, but copies its shard's history at the pace of the disk budget. An added worker's first attempt builds the structures of areas that moved, unless idle time has sufficed.
 - A survivor that restarts in the 60 s before the repair stops its shard's reads until the lost member returns or a person gives it up ([Q4](bugs/Q4-absent-replica-stopped-everything.md)).

@@ -101,7 +101,10 @@ as costs of fixes: X52's unknown buses, and H9's later listing of a rejected sen
 
 ## Crew reports in 0.5.0
 
-They are listed in [crew-report-state.md](crew-report-state.md#changed-tests), and have not been reviewed yet.
+They are listed in [crew-report-state.md](crew-report-state.md#changed-tests). An independent, model-run review read the changes of e4607781.
+The tests that replace Q110 to Q114 are as strict or stricter. Q36 waits three versions instead of one for a report after a move, during which it is withheld.
+Q115's test allows the one late version that the manual states as a limit. Q113's test called the tracker directly, so nothing covered the worker's call;
+`test_a_report_is_overruled_when_the_versions_with_its_state_are_lost` now does, on real processes.
 
 ## Obsolete reproduction scripts in 0.5.0
 
@@ -112,4 +115,5 @@ They are listed in [crew-report-state.md](crew-report-state.md#changed-tests), a
 | S2 `--variant last-version` | It expects a version while every log node is paused, and gets 503 | `versions/test_confirmations.py`: `test_a_head_that_cannot_be_confirmed_is_refused`; `cluster/test_unlogged_version.py` |
 | S25 `--object key` | It looks for `cluster.key` in clear in the backup | `archive/test_backup.py`: `test_a_damaged_file_is_restored_from_its_copy` |
 | N203 | It finds a digit by the former layout of `clock.json` | `ingest/test_spool_files.py`: `test_a_changed_digit_in_each_file_changes_no_reading` |
+| B6, only on an overloaded machine | A version under 5 s old passes for the log's restart, and the read is repeated for only 8 s. It got the retry signal of a starting node twice, and held in all three cases later. | None is needed |
 | `check_upgrade.py` | The restore of a backup of 0.4.0 needs `credentials confirm` | The same script with that command; `tests/compatibility` |
