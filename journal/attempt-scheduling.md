@@ -97,17 +97,21 @@ CPU in ms for one attempt of one shard at the storm's rate (350,000 sensors, 8 r
 while those are at most 3% of all. With 2 shards and 9 of 300 clocks 0.8 s slow, median freshness fell from 1,332 to 362 ms, in one run each on overloaded cores.
 A larger tolerance in each shard was rejected: with 100 shards it would ignore a delay of a third of all gateways. More late gateways than 3% still delay every area.
 
-Scenarios ran with 1,200 buses on 4 shared cores. None had a violation.
+Scenarios ran with 1,200 buses on 4 shared cores. Those in the table had no violation.
 
 | Scenario | Longest version gap, ms |
 |---|---|
 | `faults`; `one_way_partitions` with TLS | 826; 767 |
 | `disk_faults`, twice | 9,415 and 11,580, with overlapping faults; in the first, etcd had lost its quorum |
 | `torn_snapshot` and `rolling_restart` with TLS | 9,949 and 24,997; only 5 of the 21 restarts were applied |
+| `stall` | 1,692 |
 | Single gateways with clocks 0.9 s off, a reboot or 60 times the noise, and chattering breakers | 1,431 |
 
-All but the first row shared their cores with a second cluster, and the host withheld up to 3.8 cores. They show that labels hold under starvation, but
-neither confirm nor refute the limit of 1 s. They must be repeated on free cores, as must `stall` and `starved_gateways`.
+All but the first row shared their cores with a second cluster, and the host withheld up to 3.8 cores. They
+neither confirm nor refute the limit of 1 s, and must be repeated on free cores.
+
+**`starved_gateways` broke P5** six times (seed 77108; 1,200 buses, 40,000 sensors, 180 gateways, 12 areas, 300,000 readings/s, on the same overloaded cores): a flow of 0 was false for 3.5 s,
+and a dead bus was shown energized for 6.0 s. The cause was not examined, and no test reproduces it.
 
 **The rolling upgrade from 0.4.0** ran twice with TLS, under the gateways and clients of 0.4.0's benchmark; only the second load lasted to its end. No reading was lost.
 
