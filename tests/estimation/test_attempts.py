@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -16,9 +17,11 @@ from gridtwin.estimation.local import estimate_frames
 from gridtwin.estimation.measurements.lag import update_lag_variances
 from gridtwin.estimation.parameters import WARM_ROUND_LIMIT
 from gridtwin.estimation.publication import confirmation
+from gridtwin.model.frame import EXCLUDED_DTYPE, RejectionReason
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.state import Label, Reason
 from tests.estimation.support import (
+    AS_OF_US,
     assert_power_balances,
     assert_ties_agree,
     create_case,
@@ -186,6 +189,30 @@ def test_invalid_arguments_are_named(system):
         estimate_frames(system, frames[::-1], 1)
     with pytest.raises(InvalidInputError, match="area=16"):
         Estimator(system).prepare([16])
+
+
+@pytest.mark.parametrize("is_before_area", [True, False])
+def test_a_frame_that_excludes_a_sensor_of_another_area_is_refused(system, is_before_area):
+    start, stop = system.gateway_sensor_start[system.partition.gateway_start[1:3]]
+    excluded = np.array([(start - 1 if is_before_area else stop, 0, 0, RejectionReason.BAD_QUALITY)], EXCLUDED_DTYPE)
+    with pytest.raises(InvalidInputError, match="area=1 excludes sensor_index="):
+        Estimator(system).preload_frames(1, {1: replace(create_case(system).get_frames()[1], excluded=excluded)})
+
+
+def test_a_frame_with_another_layout_is_refused(system):
+    frame = create_case(system).get_frames()[0]
+    reordered = frame.breakers[list(frame.breakers.dtype.names[::-1])]
+    for changes in ({"breakers": reordered}, {"quantities": frame.quantities[:, None][:, :0]}):
+        with pytest.raises(InvalidInputError, match="area=0 has a table of shape="):
+            Estimator(system).preload_frames(1, {0: replace(frame, **changes)})
+
+
+@pytest.mark.parametrize("is_adopted", [True, False])
+def test_an_area_that_is_cleared_after_preloading_loads_its_frame_again(system, is_adopted):
+    estimator, frames = Estimator(system), create_case(system).get_frames()
+    estimator.preload_frames(AS_OF_US, dict(enumerate(frames)))
+    estimator.adopt(0, None) if is_adopted else estimator.reset()
+    assert get_coverage(estimate_frames(system, frames, AS_OF_US, estimator, is_live=True)) == 1
 
 
 @pytest.mark.parametrize("column", [0, 1])

@@ -86,6 +86,7 @@ class Area:
         self._initial_tables: TableSnapshot | None = None
         gateways = slice(partition.gateway_start[area], partition.gateway_start[area + 1] + 1)
         self._gateway_sensor_start = np.array(system.gateway_sensor_start[gateways], np.int32)
+        self._sensors = range(self._gateway_sensor_start[0], self._gateway_sensor_start[-1])
         self._states = StateBuilder(system, builder, area, self.tables, self._quantity_map)
         self.row_counts = self._states.row_counts
         self.final_checks = FinalChecks(system, area, self.tables, builder.max_reading_age_us, rejects_bad_data)
@@ -223,7 +224,7 @@ class Area:
             self.explainer.request_handover()
 
     def normalize_frame(self, frame: Frame | None) -> Frame:
-        return normalize_frame(frame, self.index, self._frame_counts)
+        return normalize_frame(frame, self.index, self._frame_counts, self._sensors)
 
     def repeat_frame(self, as_of_us: int, tie_table: RecordArray) -> None:
         """Load the latest frame again, so that the next one follows an attempt of `as_of_us`."""

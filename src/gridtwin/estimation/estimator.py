@@ -142,6 +142,7 @@ class Estimator:
         """Continue `area` from its last published state and checkpoint, instead of this estimator's own past."""
         self._idle.clear()
         self._checkpoints.pop(area, None)
+        self._preloaded.pop(area, None)
         self.get_area(area).adopt_state(state, checkpoint)
 
     def create_checkpoints(self, areas: Iterable[int]) -> dict[int, bytes]:
@@ -150,7 +151,7 @@ class Estimator:
 
     def reset(self) -> None:
         """Forget every estimate and verdict, so that the next result equals that of a new estimator."""
-        self._searches, self.model_sigma, self._checkpoints = None, 0.0, {}
+        self._searches, self.model_sigma, self._checkpoints, self._preloaded = None, 0.0, {}, {}
         self._idle.clear()
         self._tie_table["supply_time_ms"] = 0
         for area in self._areas.values():

@@ -491,8 +491,14 @@ class Explainer:
         corrections.set_own_corrections(self._tables, conclusion.corrections, conclusion.shunt_corrections)
         ends, buses = self._tables.ends, self._tables.buses[: self._tables.own_count]
         own_ends = np.flatnonzero(ends["is_own"])
-        self._tables.branches["plausible"][own_ends // 2] = conclusion.positions[own_ends]
         is_bounded, branches = conclusion.is_bounded[own_ends], self._tables.branches
+        previous, positions = branches["plausible"][own_ends // 2], conclusion.positions[own_ends]
+        branches["plausible"][own_ends // 2] = positions
+        # A tie has only the positions that both areas permit, so the neighbour's older conclusion keeps it decided.
+        if (is_widened := (previous > 0) & (positions & ~previous > 0)).any():
+            widened = region.own_branches[own_ends[is_widened]]
+            end_buses = region.layout.end_bus[np.concatenate([2 * widened, 2 * widened + 1])]
+            self.woken_areas |= set(region.bus_area[end_buses].tolist()) - {self._area}
         if (is_bounded & ~branches["may_be_bounded"][own_ends // 2]).any():
             self.woken_areas |= conclusion.affected_areas - {self._area}
         branches["may_be_bounded"][own_ends // 2] = is_bounded

@@ -12,6 +12,7 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, FloatArray, Int64Array
 from gridtwin.estimation import parameters
+from gridtwin.estimation.explanations.energization import find_idle_buses, find_live_readings
 from gridtwin.estimation.explanations.equations import CLOSED_BRANCH
 from gridtwin.estimation.explanations.hypotheses import Explanation, Kind
 from gridtwin.estimation.explanations.reductions import (
@@ -41,7 +42,7 @@ def bound_openings(
     """`analysis` leaves free every branch with several `positions`."""
     scorer, region = search.scorer, search.scorer.region
     is_bounded, variances = np.zeros(region.branch_count, np.bool_), np.zeros((region.layout.constraint_start, 2))
-    branches = _list_candidates(search, suspected, positions, is_unexplained)
+    branches = _list_candidates(search, analysis, suspected, positions, is_unexplained)
     for _ in range(MAX_PASS_COUNT):
         if len(branches) == 0:
             break
@@ -62,15 +63,20 @@ def bound_openings(
 
 
 def _list_candidates(
-    search: Search, suspected: Explanation, positions: ByteArray, is_unexplained: BoolArray
+    search: Search, analysis: Analysis, suspected: Explanation, positions: ByteArray, is_unexplained: BoolArray
 ) -> Int64Array:
-    hypotheses, region = search.hypotheses, search.scorer.region
+    hypotheses, scorer, assumptions = search.hypotheses, search.scorer, analysis.assumptions
+    region = scorer.region
     is_candidate = positions > BOTH_CLOSED
     if not is_candidate.any():
         return np.flatnonzero(is_candidate)
     ends = hypotheses.branch_ends
     is_candidate &= reduce_all(ends["is_presumed_closed"] & (hypotheses.get_trusted_reports(suspected) != OPEN))
-    is_candidate &= ~reduce_any(is_unexplained[region.layout.end_bus[: 2 * region.branch_count]].reshape(-1, 2))
+    # Only undecided branches supply an idle bus. They can open together, and no sigma covers a loss of supply.
+    is_live = find_live_readings(region, assumptions.measured, scorer.variances)  # Discarded readings count too.
+    is_closed = np.where(positions > 0, positions == BOTH_CLOSED, assumptions.models == CLOSED_BRANCH)
+    is_excluded = is_unexplained | find_idle_buses(region, scorer.evidence, is_live, is_closed)
+    is_candidate &= ~reduce_any(is_excluded[region.layout.end_bus[: 2 * region.branch_count]].reshape(-1, 2))
     is_candidate[[item.subject for item in suspected if item.kind == Kind.POSITION]] = False
     return np.flatnonzero(is_candidate)
 

@@ -26,6 +26,9 @@ from gridtwin.estimation.network.layout import (
 
 MAX_RESOLUTION_COUNT = 3
 _LIMIT = parameters.REFUTATION_SIGMAS**2
+_MIN_PRIOR_VARIANCE = (parameters.VOLTAGE_PRIOR_SIGMA_PU / 3) ** 2
+"""A larger variance of a voltage stems from the priors, which refute nothing."""
+_MIN_PRIOR_VOLTAGE_PU = 1 - parameters.REFUTATION_SIGMAS * parameters.VOLTAGE_PRIOR_SIGMA_PU
 
 
 def resolve_positions(
@@ -58,31 +61,36 @@ def resolve_positions(
 
 
 @compile_inline
-def _find_flow_limit(columns: tuple[FloatArray, ...], layout: RegionLayout, is_idle: BoolArray, branch: int) -> float:
-    """Return the squared sigmas by which the flow of `branch` must differ from a value to refute it.
+def _find_flow_limits(
+    columns: tuple[FloatArray, ...], layout: RegionLayout, is_idle: BoolArray, end: int
+) -> tuple[float, float]:
+    """Return the squared sigmas by which the P and the Q at `end` must differ from a value to refute it.
 
     The voltage prior keeps idle buses live, so their charging and shunts draw a flow that no reading shows. It is
-    proportional to V², so it has V / (2 sigma of V) sigmas. Without a meter, the limit is 1.5 times that.
+    proportional to V², so it has V / (2 sigma of V) sigmas. Without a meter at `end`, the limit is 1.5 times that.
+    The shunts of n buses with separate priors have sqrt(n) times as many, so Q refutes nothing beside such a bus.
+    Nor does P if the readings have refuted the prior, because that conflict distorts the fit.
     """
-    weights, variances, point, limit = columns[0], columns[2], columns[4], _LIMIT
-    for end in (2 * branch, 2 * branch + 1):
-        bus = layout.end_bus[end]
-        if weights[2 * len(is_idle) + end, 1] > 0:
-            return _LIMIT
+    weights, variances, point, limit, has_only_prior = columns[0], columns[2], columns[4], _LIMIT, False
+    if weights[2 * len(is_idle) + end, 1] > 0:
+        return _LIMIT, _LIMIT
+    for bus in (layout.end_bus[end], layout.end_bus[end ^ 1]):
         if is_idle[bus] and variances[bus, 1] > 0:
             limit = max(limit, (0.75 * point[bus, 1]) ** 2 / variances[bus, 1])
-    return limit
+            if variances[bus, 1] >= _MIN_PRIOR_VARIANCE:
+                has_only_prior, limit = True, limit if point[bus, 1] > _MIN_PRIOR_VOLTAGE_PU else math.inf
+    return _LIMIT if weights[2 * len(is_idle) + end, 0] > 0 else limit, math.inf if has_only_prior else limit
 
 
 @compile_inline
 def _fits_flow(
-    columns: tuple[FloatArray, ...], element: int, tolerance: float, limit: float, expected: complex
+    columns: tuple[FloatArray, ...], element: int, tolerance: float, limits: tuple[float, float], expected: complex
 ) -> bool:
     """Return whether the flow whose zero row is `element` may be `expected`, a line's charging or 0."""
     residuals, variances, is_fitting = columns[1], columns[2], True
     for part, power in enumerate((expected.real, expected.imag)):
         variance = variances[element, part] + tolerance**2 + (2 * parameters.POSITION_PARAMETER_SIGMA * power) ** 2
-        is_fitting &= (residuals[element, part] + power) ** 2 < limit * variance
+        is_fitting &= (residuals[element, part] + power) ** 2 < limits[part] * variance
     return is_fitting
 
 
@@ -93,8 +101,7 @@ def _fits_link(columns: tuple[FloatArray, ...], link: int, is_transformer: bool)
         variance = variances[link, part] + parameters.LOOP_SIGMA**2
         variance += parameters.POSITION_PARAMETER_SIGMA**2 * sensitivities[link, part]
         variance += parameters.TAP_SIGMA**2 * is_transformer * part / 4
-        # A larger variance stems from the priors of the voltages, which refute nothing.
-        is_checked = variances[link, part] < (parameters.VOLTAGE_PRIOR_SIGMA_PU / 3) ** 2
+        is_checked = variances[link, part] < _MIN_PRIOR_VARIANCE
         is_fitting &= not (is_checked and residuals[link, part] ** 2 > _LIMIT * variance)
     return is_fitting
 
@@ -119,12 +126,12 @@ def list_possible_positions(
     for index, branch in enumerate(indices):
         shunt = (ends[2 * branch].from_shunt + ends[2 * branch].to_shunt).conjugate()
         possible, agreeing, is_read = ALL_HYPOTHESES & ~BOTH_CLOSED, ALL_HYPOTHESES, True
-        limit = _find_flow_limit(columns, layout, is_idle, branch)
         for side, closed_here in enumerate((FROM_CLOSED, TO_CLOSED)):
             end = 2 * branch + side
             bus, element = layout.end_bus[end], layout.zero_start + end
-            is_zero = _fits_flow(columns, element, tolerances[branch], limit, 0j)
-            is_charging = _fits_flow(columns, element, tolerances[branch], limit, shunt * point[bus, 1] ** 2)
+            limits = _find_flow_limits(columns, layout, is_idle, end)
+            is_zero = _fits_flow(columns, element, tolerances[branch], limits, 0j)
+            is_charging = _fits_flow(columns, element, tolerances[branch], limits, shunt * point[bus, 1] ** 2)
             possible &= ~closed_here * is_zero | closed_here * (is_charging or (is_zero and is_idle[bus]))
             is_read &= is_zero or weights[2 * len(is_idle) + end, 1] > 0
             if reports[branch, side] != UNREPORTED:

@@ -2,12 +2,19 @@
 
 import numpy as np
 
+from gridtwin.arrays import RecordArray
 from gridtwin.errors import InvalidInputError
+from gridtwin.estimation.compilation import compile_entry
 from gridtwin.model.frame import BREAKER_EVIDENCE_DTYPE, EXCLUDED_DTYPE, NO_AGE_US, QUANTITY_DTYPE, Frame
 
+_DTYPES = QUANTITY_DTYPE, BREAKER_EVIDENCE_DTYPE, EXCLUDED_DTYPE, np.dtype(np.int32)
 
-def normalize_frame(frame: Frame | None, area: int, counts: tuple[int, int, int]) -> Frame:
-    """Return `frame`, or an empty one for None. `counts` are the area's quantities, breakers and gateways."""
+
+def normalize_frame(frame: Frame | None, area: int, counts: tuple[int, int, int], sensors: range) -> Frame:
+    """Return `frame`, or an empty one for None. Kernels check neither its types nor its indices.
+
+    `counts` are the area's quantities, breakers and gateways, and `sensors` the indices of its sensors.
+    """
     if frame is None:
         frame = Frame(
             np.zeros(counts[0], QUANTITY_DTYPE),
@@ -20,10 +27,24 @@ def normalize_frame(frame: Frame | None, area: int, counts: tuple[int, int, int]
         raise InvalidInputError(
             f"the frame of {area=} has {lengths} quantities, breakers and gateways; expected {counts}"
         )
-    # Kernels do not check these types.
-    return Frame(
-        np.ascontiguousarray(frame.quantities, QUANTITY_DTYPE),
-        np.ascontiguousarray(frame.breakers, BREAKER_EVIDENCE_DTYPE),
-        np.ascontiguousarray(frame.excluded, EXCLUDED_DTYPE),
-        np.ascontiguousarray(frame.gateway_age_us, np.int32),
-    )
+    tables = frame.quantities, frame.breakers, frame.excluded, frame.gateway_age_us
+    for table, dtype in zip(tables, _DTYPES, strict=True):
+        if table.ndim != 1 or table.dtype.names != dtype.names:  # NumPy converts fields by position.
+            raise InvalidInputError(
+                f"the frame of {area=} has a table of shape={table.shape} and dtype={table.dtype}; "
+                f"expected one dimension and {dtype}"
+            )
+    normalized = Frame(*map(np.ascontiguousarray, tables, _DTYPES))
+    if not _are_sensors_in_range(normalized.excluded, sensors.start, sensors.stop):
+        raise InvalidInputError(
+            f"the frame of {area=} excludes sensor_index={normalized.excluded['sensor_index']}; expected {sensors}"
+        )
+    return normalized
+
+
+@compile_entry
+def _are_sensors_in_range(excluded: RecordArray, start: int, stop: int) -> bool:
+    is_in_range = True
+    for item in excluded:
+        is_in_range &= start <= item.sensor_index < stop
+    return is_in_range

@@ -46,6 +46,7 @@ from gridtwin.estimation.network.layout import (
     TIE_UNEXPLAINED,
     TIE_WAKES,
     UNDETERMINED,
+    UNREPORTED,
     Tables,
 )
 from gridtwin.estimation.network.physics import MAX_MAGNITUDE_PU, MIN_MAGNITUDE_PU, compute_voltage_ratio, wrap_angle
@@ -157,7 +158,7 @@ def apply_islands(
 ) -> tuple[bool, bool]:
     """Adopt the whole grid's decisions about the area's components and ties.
 
-    Return whether a tie's position calls for a search, and whether a neighbour's new conclusion does.
+    Return whether a tie's position calls for a search, and whether a neighbour's new conclusion or step does.
     """
     ends, needs_search, is_woken = tables.ends, False, False
     slot_accepted, sourceless_ages_us = slots
@@ -187,7 +188,9 @@ def apply_islands(
         branch.is_bounded = slot_accepted[end.tie_slot] & IS_BOUNDED != 0
         branch.is_unconfirmed |= record.flags & TIE_UNCONFIRMED != 0
         needs_search |= branch.needs_search
-        is_woken |= record.flags & TIE_WAKES != 0
+        # After a step at the far end, the new flows can fit without a residual although the tie has opened.
+        is_inferred_closed = branch.plausible == BOTH_CLOSED and ends[index].report == UNREPORTED
+        is_woken |= record.flags & TIE_WAKES != 0 or (is_inferred_closed and record.step_size > 0)
         if branch.plausible and end.report != end.assumed_report:
             branch.plausible, needs_search = 0, True
         first, second = (tie_table[ends[index & ~1].tie_slot], tie_table[ends[index | 1].tie_slot])
