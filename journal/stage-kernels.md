@@ -93,6 +93,27 @@ A crew report, a replayed status or one gateway's heartbeat ends that. A grid th
 This found a wrong answer. Without any reading, searches concluded that three lightly charged lines at zero-injection buses were closed, and six breakers were published as inferred.
 No closed position is now inferred at an unsolved bus.
 
+## Independent test
+
+**Addresses held.** 180 estimation tests passed with `NUMBA_BOUNDSCHECK=1`, including cancellation and moved areas. In a run with faults, adoption, past states and a reset,
+none of 3,559 arrays that kernels returned lacked an owner, and all 610 stored addresses and lengths matched their arrays. Frames were the gap: a kernel wrote at an unchecked
+`excluded.sensor_index`, and tables with other fields or dimensions were converted or misread. Both are now refused. An area that was adopted or reset after `preload_frames` also skipped its frame.
+
+**Repeated states held.** A cluster with 2 workers had no readings for 110 s, with over 20 s between a crew report, a killed worker, a model change and one gateway's return.
+Breakers stayed unknown with their last report, the crew report was shown within 0.7 s and expired, and the as-of time trailed by at most 0.3 s.
+
+**Silent pockets did not hold.** About 2,000 random pockets of 2 to 6 buses beside a live ring, with random openings, gave 5 lasting errors from four causes (`tests/estimation/test_silent_pockets.py`).
+
+| Wrong answer | Cause | Fix |
+|---|---|---|
+| The silent end of a line inferred closed, and its bus energized; 28 of 81 placements of shunts in one pocket | A meter at the live end made the prior's shunt flow at the other end count at 5 sigmas. Independent priors of n buses also exceed any fixed limit | Limits for each end. Unmetered Q refutes nothing beside a bus that has only its prior, nor P if the fit has left that prior |
+| A bus energized through two parallel branches of unknown position | Each was bounded, because the other would take its flow | No bounded branch at an idle bus |
+| A tie inferred closed for 1.4 s after one area had found it undecided | The other area's older conclusion won the intersection | A conclusion that widens a tie's positions wakes the far area |
+| The same for 1.5 s after a step that left no residual | Only the silent area had a conclusion, and it saw no step | A step at the far end wakes it |
+
+Counting only trusted readings for the idle buses of the second row lowered the coverage around a blamed gateway below 0.95, so discarded readings count.
+The two new wakes were not measured in a storm.
+
 ## Held factorizations
 
 `experiments/measure_held_factorizations.py` counts what must be refactorized if an area holds its factor while no weight moves a variance by more than a threshold.

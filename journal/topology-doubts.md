@@ -33,6 +33,7 @@ The doubts come from the order of events, which no explanation's cost contains:
 An unreported branch that was closed, and shows no sign of opening, keeps its equations (`explanations/openings.py`). Its opening is a
 rank-two change of the solution. Every variance grows by the square of a quarter of that change, so the truth is within about 4 sigmas
 under either position. With a fifth, the error of the linearization left 5.2 sigma. A tie needs the agreement of both areas.
+A branch is not bounded at a bus that only undecided branches connect to a live reading, because no sigma covers a loss of supply.
 
 | Coverage of an outage, seed | 19 | 65 | 369 | 445 | 483 | 664 |
 |---|---|---|---|---|---|---|

@@ -34,12 +34,12 @@ def normalize_frame(frame: Frame | None, area: int, counts: tuple[int, int, int]
                 f"the frame of {area=} has a table of shape={table.shape} and dtype={table.dtype}; "
                 f"expected one dimension and {dtype}"
             )
-    normalized = Frame(*map(np.ascontiguousarray, tables, _DTYPES))
-    if not _are_sensors_in_range(normalized.excluded, sensors.start, sensors.stop):
+    quantities, breakers, excluded, gateway_age_us = map(np.ascontiguousarray, tables, _DTYPES)
+    if not _are_sensors_in_range(excluded, sensors.start, sensors.stop):
         raise InvalidInputError(
-            f"the frame of {area=} excludes sensor_index={normalized.excluded['sensor_index']}; expected {sensors}"
+            f"the frame of {area=} excludes sensor_index={excluded['sensor_index']}; expected {sensors}"
         )
-    return normalized
+    return Frame(quantities, breakers, excluded, gateway_age_us)
 
 
 @compile_entry
