@@ -112,7 +112,7 @@ Breakers stayed unknown with their last report, the crew report was shown within
 | The same for 1.5 s after a step that left no residual | Only the silent area had a conclusion, and it saw no step | A step at the far end wakes it |
 
 Counting only trusted readings for the idle buses of the second row lowered the coverage around a blamed gateway below 0.95, so discarded readings count.
-On 60 instances from seed 880000, before and after, coverage was 0.989 and nothing was false. The two new wakes were not measured in a storm.
+On 60 instances from seed 880000, before and after, coverage was 0.989 and no error lasted. The two new wakes were not measured in a storm.
 
 ## Held factorizations
 

@@ -37,7 +37,7 @@ def normalize_frame(frame: Frame | None, area: int, counts: tuple[int, int, int]
     quantities, breakers, excluded, gateway_age_us = map(np.ascontiguousarray, tables, _DTYPES)
     if not _are_sensors_in_range(excluded, sensors.start, sensors.stop):
         raise InvalidInputError(
-            f"the frame of {area=} excludes sensor_index={excluded['sensor_index']}; expected {sensors}"
+            f"the frame of {area=} excludes sensor_index={frame.excluded['sensor_index']}; expected {sensors}"
         )
     return Frame(quantities, breakers, excluded, gateway_age_us)
 
