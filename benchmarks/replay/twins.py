@@ -5,6 +5,7 @@
 A *twin* is a history of the model's grid with correct sensors: it has the positions and settings that the instance's
 sensors report, and any injections. An instance is undecidable if a twin reproduces every noise-free reading within
 MAX_MISFIT_SIGMAS, from the start until its last wrong answer, and each of these answers is right in the twin.
+An inferred value that the true topology leaves undetermined is right only if the twin's readings determine it.
 The exit status is 1 if an instance has a wrong answer that is not shown to be undecidable.
 """
 
@@ -24,6 +25,7 @@ from benchmarks.replay.instances import (
     select_sample,
 )
 from benchmarks.replay.pipeline import START_US, PipelineOptions
+from gridtwin.model.grid import Grid
 from gridtwin.model.sensors import FIRST_BRANCH_KIND, Position, SensorKind
 from gridtwin.model.settings import apply_settings, create_unknown_settings
 from gridtwin.simulator.instances import create_instance
@@ -49,6 +51,8 @@ class TwinState:
     is_energized: np.ndarray
     misfit_sigmas: float
     """The largest difference from a noise-free reading."""
+    grid: Grid
+    is_closed: np.ndarray
 
 
 @dataclass(frozen=True)
@@ -137,7 +141,8 @@ def fit_twin_state(simulation, row, false_values):
         residuals[is_angle] = wrap_angle(residuals[is_angle], 180.0)
         residuals[is_angle & ~is_energized[virtual.element_index * is_angle]] = 0.0  # A dead bus has no angle.
         scores = np.nan_to_num(np.abs(residuals) / sigmas, nan=np.inf, posinf=np.inf)[:stop]
-        states.append((scores.max(), TwinState(fit.value, positions, is_energized, float(scores[: len(used)].max()))))
+        misfit_sigmas = float(scores[: len(used)].max())
+        states.append((scores.max(), TwinState(fit.value, positions, is_energized, misfit_sigmas, grid, is_closed)))
         if not MAX_MISFIT_SIGMAS < scores.max() < 10 * MAX_MISFIT_SIGMAS:
             break
         # Least squares do not minimize the largest misfit, so the rows near the limit gain weight.
@@ -145,11 +150,35 @@ def fit_twin_state(simulation, row, false_values):
     return min(states, key=lambda item: item[0])[1]
 
 
-def count_unexplained_errors(grid, twin, tables):
-    """`tables` are the false values, wrong breakers and wrong energizations of one state."""
-    values, breakers, buses = tables
+def find_determined_quantities(simulation, twin, sample):
+    """Return which rows of the quantity vector the sensors that `sample` had determine in `twin`."""
+    sensors, truth = simulation.system.sensors, simulation.get_truth(sample.as_of_us)
+    used = simulation.get_delivered_readings(sample.as_of_us, sample.received_at_us)[0].sensor_index
+    used = used[sensors.kind[used] < SensorKind.BREAKER]
+    values = twin.quantities[get_sensor_rows(twin.grid, sensors, used)]
+    estimate = estimate_reference(
+        twin.grid,
+        sensors,
+        twin.is_closed,
+        used[np.isfinite(values)],
+        values[np.isfinite(values)],
+        is_energized=twin.is_energized,
+        initial_voltage=get_true_voltages(truth),
+    )
+    return np.isfinite(estimate.value)
+
+
+def count_unexplained_errors(simulation, twin, tables, sample):
+    """`tables` are the false values, wrong breakers and wrong energizations of one state.
+
+    A value whose `true_value` is NaN is an invented one of `sample`. A twin can be fitted to any undetermined value.
+    """
+    (values, breakers, buses), grid = tables, simulation.system.grid
+    is_determined = np.isfinite(values["true_value"])
+    if not is_determined.all():
+        is_determined |= find_determined_quantities(simulation, twin, sample)[values["index"]]
     is_right = [
-        np.abs(values["value"] - twin.quantities[values["index"]]) <= get_error_limits(grid, values),
+        is_determined & (np.abs(values["value"] - twin.quantities[values["index"]]) <= get_error_limits(grid, values)),
         breakers["value"] == twin.positions[breakers["index"]],
         (buses["value"] > 0) == twin.is_energized[buses["index"]],
     ]
@@ -159,7 +188,7 @@ def count_unexplained_errors(grid, twin, tables):
 def list_invented_values(simulation, sample):
     rows, state = np.flatnonzero(SampleEvaluation(simulation, sample).find_invented_values()), sample.state
     values = np.zeros(len(rows), ERROR_DTYPE)
-    values["index"] = rows
+    values["index"], values["true_value"] = rows, np.nan
     for name in ("value", "sigma"):
         values[name] = flatten_tables(simulation.system.grid, state.buses[name], state.branches[name])[rows]
     return values
@@ -168,7 +197,7 @@ def list_invented_values(simulation, sample):
 async def list_wrong_answers(instance):
     """Return (as-of time, error tables) for the errors that last too long, and for those of the past states.
 
-    The sample's inferred values that the true topology leaves undetermined count too.
+    The sample's inferred values that the true topology leaves undetermined count too. Also return that sample.
     """
     simulation, pipelines, samples = instance.simulation, set(), []
     options = PipelineOptions(100.0, keeps_entries=True)
@@ -195,11 +224,11 @@ async def list_wrong_answers(instance):
     for time_us in list_past_times(instance):
         state = pipeline.compute_past_state(time_us)
         answers.append((time_us, check_past_state(simulation, state, time_us, simulation.end_us, Findings())))
-    return [(time_us, tables) for time_us, tables in answers if any(map(len, tables))]
+    return [(time_us, tables) for time_us, tables in answers if any(map(len, tables))], sample
 
 
 async def judge_instance(instance):
-    simulation, answers = instance.simulation, await list_wrong_answers(instance)
+    simulation, (answers, sample) = instance.simulation, await list_wrong_answers(instance)
     rows = np.searchsorted(simulation.flow_times_us, [time_us for time_us, _ in answers], side="right") - 1
     history = []
     for row in range(rows.max(initial=-1) + 1):
@@ -208,7 +237,7 @@ async def judge_instance(instance):
     return Verdict(
         sum(len(table) for _, tables in answers for table in tables),
         sum(
-            count_unexplained_errors(simulation.system.grid, history[row], tables)
+            count_unexplained_errors(simulation, history[row], tables, sample)
             for row, (_, tables) in zip(rows, answers, strict=True)
         ),
         max((state.misfit_sigmas for state in history), default=0.0),

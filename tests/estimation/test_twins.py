@@ -3,11 +3,14 @@
 import numpy as np
 import pytest
 
+from benchmarks.replay.instances import select_sample
 from benchmarks.replay.pipeline import START_US
 from benchmarks.replay.twins import MAX_MISFIT_SIGMAS, fit_twin_state, judge_instance
+from gridtwin.model.state import Label
 from gridtwin.simulator.instances import NETWORKS, InstanceSpace, create_instance
 from gridtwin.verification.accuracy import SampleEvaluation
 from gridtwin.verification.records import ERROR_DTYPE
+from gridtwin.verification.reference import get_bus_table
 
 SPACE = InstanceSpace(networks=NETWORKS["held_out"])
 
@@ -40,6 +43,24 @@ async def test_the_values_that_rest_on_a_wrong_zero_injection_are_right_in_a_twi
     space = InstanceSpace(faults, [1, 2], sensor_densities=[5], area_counts=[1])
     verdict = await judge_instance(create_instance(21, START_US, space))
     assert verdict.is_undecidable, verdict
+
+
+async def test_a_value_that_no_reading_determines_is_not_right_in_a_twin(monkeypatch):
+    def publish_invented_value(instance, samples):
+        sample = select_sample(instance, samples)
+        truth, cells = instance.simulation.get_truth(sample.as_of_us), sample.state.buses[:, 2]
+        is_undetermined = get_bus_table(
+            instance.simulation.system.grid, np.isnan(SampleEvaluation(instance.simulation, sample).reference.value)
+        )
+        bus = np.flatnonzero(is_undetermined[:, 2] & (cells["label"] == Label.UNKNOWN))[0]
+        cells["value"][bus], cells["sigma"][bus], cells["label"][bus] = truth.buses[bus, 2], 1.0, Label.INFERRED
+        return sample
+
+    monkeypatch.setattr("benchmarks.replay.twins.select_sample", publish_invented_value)
+    space = InstanceSpace(["outage"], [1], sensor_densities=[5], area_counts=[1], timings=["prompt"])
+    verdict = await judge_instance(create_instance(1, START_US, space))
+    assert verdict.misfit_sigmas <= MAX_MISFIT_SIGMAS
+    assert verdict.unexplained_count == verdict.wrong_answer_count == 1
 
 
 @pytest.mark.parametrize("seed", [pytest.param(461589, id="frozen gateway"), pytest.param(460877, id="wrong lines")])
