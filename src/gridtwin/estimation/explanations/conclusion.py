@@ -123,7 +123,7 @@ def conclude_search(
     # No reading is ever corrected, so a reversed gateway's powers are discarded.
     assumptions = hypotheses.create_assumptions(frozenset(h for h in shared if h.kind != Kind.REVERSED_GATEWAY))
     is_reversed = any(item.kind == Kind.REVERSED_GATEWAY for item in shared)
-    lasting, obsolete, is_rejected = _divide_variances(search, plausible, shared)
+    lasting, obsolete, is_rejected = _divide_variances(search, plausible, shared, established)
     was_trusted = np.zeros_like(is_rejected)
     was_trusted[source.elements] = ~was_rejected[source.source_elements]
     is_unconfirmed, change_variances = yield from find_unconfirmed_faults(search, was_trusted)
@@ -336,7 +336,7 @@ def _find_hidden_faults(search: Search, shared: Explanation, established: Explan
 
 
 def _divide_variances(
-    search: Search, plausible: list[Explanation], shared: Explanation
+    search: Search, plausible: list[Explanation], shared: Explanation, established: Explanation
 ) -> tuple[FloatArray, FloatArray, BoolArray]:
     """Return the readings' lasting and obsolete variances, and which of their sensors are at fault."""
     hypotheses, bus_count = search.hypotheses, search.scorer.region.bus_count
@@ -374,6 +374,7 @@ def _divide_variances(
             is_old = bool((hypotheses.is_obsolete.flat[rows] & ~is_transformed).all())
             is_near = late_hop_counts[hypotheses.find_buses(hypothesis)].min() <= parameters.CLUSTER_HOP_COUNT
             is_faulty = bool(is_transformed.all()) or (hypothesis in likeliest and not (is_old or is_near))
+            is_old &= hypothesis not in established  # A fault that precedes the change outlasts the next report.
         target = obsolete if is_old else lasting
         target.flat[rows] = np.maximum(target.flat[rows], variances)
         is_rejected.flat[rows] |= is_faulty

@@ -93,6 +93,7 @@ class Search:
                 break
             yield from self._explore(self.best, EMPTY)
             yield from self._prune()
+            yield from self._rebase_rivals(best)
         if self.scorer.solve_count >= MAX_SOLVE_COUNT:
             yield from self._prune()
         singles = EMPTY.union(*(item for item in challenged if len(item) == 1))
@@ -143,6 +144,15 @@ class Search:
             yield from self._swap(reduced, removed)
         else:
             yield from self._explore(reduced, removed, 1)
+
+    def _rebase_rivals(self, previous: Explanation) -> Steps[None]:
+        """Apply the substitutions that rivalled `previous` to the new best explanation: no challenge is repeated."""
+        best, limit = self.best, self.costs[previous] + parameters.MARGIN
+        for _, _, rival in sorted((cost, sorted(item), item) for item, cost in self.costs.items() if cost < limit):
+            removed, added = previous - rival, rival - previous
+            if removed and removed <= best and added and self.scorer.solve_count < MAX_SOLVE_COUNT:
+                self._start, rebased = self._fits[best].point, reduce(self._extend, sorted(added), best - removed)
+                yield from self._solve(self.hypotheses.complete(rebased), is_trial=True)
 
     def _prune(self) -> Steps[None]:
         """Drop the hypotheses that one about many rows has made superfluous, or that only helped it converge."""
@@ -481,6 +491,9 @@ class Search:
 
 
 def _is_widened(narrow: Explanation, wide: Explanation) -> bool:
+    """Another position replaces a branch's equations instead of loosening them, so it is a rival."""
+    if any(item.kind == Kind.POSITION for item in wide - narrow):
+        return False
     return all(any(is_covered(item, other) for other in wide) for item in narrow - wide)
 
 
