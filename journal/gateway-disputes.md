@@ -89,6 +89,6 @@ up to the last wrong answer. Each reading must fit within 3 sigma, without any a
 
 - Seed 17 (E4) first seemed to have no twin: its gateway restarts before the blackout, and misfits by 491 sigma then. But it is offline at that time, so nobody receives those readings.
   Without them the twin fits within 0.07 sigma. The twin of seed 21 (E8) fits within 2.2 sigma. Tests assert both, instead of two expected failures.
-- A value that is inferred although the true topology leaves it undetermined must be right in the twin too. Seed 460680 has no twin by that definition, because an unrelated load that the model
+- A value that is inferred although the true topology leaves it undetermined must be right in the twin too, and determined by its readings. Seed 460680 has no twin by that definition, because an unrelated load that the model
   lacks misfits by 38 sigma. Its value is within 2 sigma of the truth.
 - Where the readings leave a choice, plain least squares missed the twin. In 461062 it finds one that fits to 0.0 sigma but has another voltage. With the published value as a further target, the readings fit within 1.9 sigma.

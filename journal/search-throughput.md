@@ -87,6 +87,5 @@ Releasing the gateway's readings when the frame is loaded would mend both.
 ## What remains
 
 - `field_pegase` misses the 95%: 2.2% of its flows depend on undecided breakers, 1.6% have not converged, and 1.3% are unobservable.
-- Its lasting false values were not traced. With 1.0 steps per ms there are 2 to 4 as well, so more time for searches does not remove them.
-- cb-14249 is wrong for 6.3 s on the cluster. Its branch trips with 0.6 MW and stuck statuses, and its gateway freezes 1.2 s later. The opening is just at the margin, so successive searches alternate.
+- Its lasting false values are traced in [pegase-wrong-answers](pegase-wrong-answers.md). With 1.0 steps per ms there are 2 to 4 as well, so more time for searches does not remove them.
 - Areas without any reading search in every attempt.

@@ -57,7 +57,7 @@ class Conclusion:
 
     explanation: Explanation
     established: Explanation
-    """Those of its hypotheses that one noisy reading cannot have suggested."""
+    """Those of `explanation` and `shared` that one noisy reading cannot have suggested."""
     needs_refresh: bool
     """Whether a known change has made the conclusion grant more than the variances of obsolete readings."""
     shared: Explanation
@@ -215,7 +215,7 @@ def conclude_search(
     explanation = search.best | {item for item in search.carried & suspected if item.kind in LASTING_KINDS} | hidden
     return Conclusion(
         explanation=explanation,
-        established=(explanation & established)
+        established=((explanation | suspected) & established)
         | hidden
         | {item for item in search.best if not search.is_on_trial(item)},
         needs_refresh=KNOWN_CHANGE in disturbances,
