@@ -28,7 +28,8 @@ Bus 7230's reading was 25% too high from 5 s on. From 7 s it had a sigma of 70 M
 - **An established bad sensor stays discarded** after its next report, for as long as a plausible explanation suspects it.
 
 Each has a test that fails without it. On 100 held-out instances from seed 730000, the three together change no failure: 686 false values and 12 coverages under 95%, before and after.
-Their gains were not measured one by one.
+Their gains were not measured one by one. The whole replay has 4 lasting false values for 7, and the same two wrong ends of cb-14006.
+They are at branches 13358 and 6743, and at a bus of the latter; branch 3648 may have passed by chance. That replay ran before a fault that is only a rival was kept established. No cluster ran the changes.
 
 **Not adopted:** renewing an existing dispute without the delay of a new one, for branch 14919. Together with the first change, 40 instances with a frozen gateway (from seed 720000) had
 the same five wrong answers, and one lost 7% of its coverage.
