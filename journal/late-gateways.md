@@ -45,3 +45,38 @@ with the first four seed 12 (a wrong position for 5.24 s), and with all five see
 [the evidence age of inferred positions](benchmark-violations.md#n210-the-evidence-age-of-an-inferred-position), which the fifth fix does not concern. No run showed N208.
 
 The rules only withhold. The storm's coverage was 99.8% with them (seeds 7302 and 7303); their cost in the instances was not measured apart.
+
+## Six violations on overloaded servers: open
+
+A scaled-down `starved_gateways.toml` (seed 77108; 1,200 buses, 180 gateways) broke P5 for two buses' energization and four values of one branch and its bus.
+This trace is from the run's record, which has every version's errors but only five whole states. Times are from the start of the warm-up.
+
+The gateways were about 3.2 s late and skipped about a third of their flushes. Each skip is a sequence gap, so 74% of the breakers had the evidence `sequence_gap`
+and no usable status. Versions were about 0.65 s apart and arrived 2.0 to 3.2 s after their as-of times.
+
+| Violation | Truth | Wrong versions: as of; received until replaced | State in the samples |
+|---|---|---|---|
+| Bus 479 energized, 5.7 s | Its only gateway is offline from 11.0 s; trip at 13.76 s | 13.84 to 18.04 s; 15.86 to 21.58 s | At 15.89 s its supplying bus and both breakers are unknown, but it is `inferred` with evidence 4.98 s old. At 18.04 s it and four neighbours, which had been withheld, are `inferred` with an evidence age of 0 |
+| Bus 1183 energized, 6.0 s | Trip of 0.54 MW at 17.03 s, acknowledged at 20.32 s | 17.44 to 22.10 s; 20.13 to 26.12 s | Its breakers are inferred closed from readings 1.59 s old at 18.04 s. They are no longer wrong from 18.81 s, but the bus is for six more versions |
+| Branch 418: P and Q of 0 at the from end; bus 327's injection 19 MW off; 3.5 s | Open from 2.22 s, closed at 12.14 s | 20.78 to 23.10 s and 24.97 to 26.93 s; the first 23.31 to 26.83 s | At 15.89 and 18.04 s both breakers are unknown, the to end is `observed` at -17.0 MW, and the from end is `inferred` at 0 ± 3.3 MW |
+
+**Energization is not withheld with the positions that it rests on.** Neither dead bus has a sensor of its own. Three gaps in the code apply:
+
+1. `withhold_unconfirmed_values` withholds a bus by its own gateway, and skips a bus without one. `tests/known_bugs/test_late_gateways.py` reproduces this with punctual versions.
+2. That rule ends when a gateway goes from `SILENT` to `EXPIRED`, and `find_oldest_ages` gives 0 for a bus with no reading nearby. That fits the return of bus 479's neighbours.
+   Why their branches still counted as closed is not known.
+3. `withhold_old_positions` and the client's `get_current_breakers` expire breakers only. Energization has an evidence age only if it is `critical`; bus 1183's was not.
+   What kept that bus connected after 18.81 s is not known: no sample falls in the period, and two attempts on the ring gave unknown at once.
+
+**The false flow comes from a reclosed branch that is still modelled as open.** This part is inferred from the code, and not reproduced. A gap voided the report of the closing.
+Only the to end has meters, and bus 327 has no injection meter. With an open hypothesis, both ends have free flows, and `_bound_open_flow` gives the unmetered end a
+pseudo-measurement of 0. The to end's 17 MW then leaves no residual, and the missing flow goes into bus 327's injection. `labels._is_withheld` publishes the 0 as `inferred`
+while that end may be closed. The error was there by 15.89 s, and became a false value when the sigma fell to between 0.2 and 0.3. Why the reading did not refute the hypothesis is not known.
+Twelve such closings on the ring, without added noise, were all inferred correctly.
+
+A replay of the same seed (`--gateway-speed 0.66 --interval-ms 650 --worker-count 2`) has no violation: no false value, and wrong energization for at most 2.7 s.
+
+Nothing was changed. Extending `withhold_old_positions` to energization would catch bus 479 at 15.89 s, but neither its age of 0 nor bus 1183. The proposed fixes:
+
+- After all positions are withheld, keep an inferred energization only if published closed positions connect the bus to a live reading, and give it that path's oldest evidence age. Expire it as a position expires.
+- Withhold a flow that rests on `_bound_open_flow`, and its bus's injection, unless an open position of the branch is published.
