@@ -1,6 +1,6 @@
 # Where the storm's time goes
 
-The main job is one request, repeated: from a gateway's flush of a step to its display by a client. This entry has one table for each
+The storm is one request, repeated: from a gateway's flush of a step to its display by a client. This entry has one table for each
 state of the design, newest first, each from the full storm (38,000 buses, 6,000 gateways, 20 million readings a second, 90 clients).
 
 ## Method
@@ -32,6 +32,65 @@ The last column is the last worker's excess over the mean, by cause.
 | Solve and labels | 20 | The arithmetic of one Gauss-Newton step and its variances for 4,750 buses, and 6 exchanges |
 | Store, commit, delivery | 13 | Encoding; two synchronous writes in series (the part, etcd); five hops; a client's decoding |
 | **Total** | **146** | The last three rows are estimates from the kernels' own times, not proofs |
+
+## After triggers, stage kernels and one writer (`42c40c7`)
+
+**p50 291 ms and p99 613 ms, for a limit of 146: 2.0 and 4.2 times the limit.** Seed 9203, host wait 7 s, 17.3 server cores, no violation. That is the best of three runs;
+the others had 359 / 835 (host wait 35 s) and 1,218 / 1,868 (187 s). The times are of all versions, of which the periodic ones have a longer lag than a step's.
+
+| Phase | Half | 90% | Last | Last, in the slowest 1% | Computing | Sending | Searching | Queued | Blocked, and for what | The last one's excess |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Lag, and the request | 136 | 138 | 139 | 246 | | | | | 136, for the watermarks | |
+| Frames and loading | 183 | 193 | 197 | 383 | 23 | 1 | 4 | 7 | 25, for the last flushes and the log nodes' frames | blocked 7, work 4, queued 3 |
+| Topology and condensing | 207 | 209 | 211 | 413 | 9 | 1 | 4 | 4 | 10, for the last worker | queued 4 |
+| Merge tree | 233 | 238 | 240 | 457 | 11 | 1 | 4 | 3 | 9, for other workers' fronts | queued 4, work 2 |
+| Review and labels | 266 | 273 | 274 | 538 | 20 | 1 | 2 | 5 | 5, for the last worker | queued 6 |
+| Encoding and store | 283 | 291 | 292 | 571 | 9 | 1 | 2 | 2 | 6, for the result shard (disk: 1.6) | late start 6, work 2, queued 2 |
+| Commit | | | 312 | 640 | | | | | 20, for etcd and the manifest's write | |
+| API nodes | 324 | 326 | 327 | 669 | | | | | | |
+| Clients | 330 | 340 | 342 | 685 | | | | | | |
+| **A worker's sum** | | | | | **72 (43%)** | **5 (3%)** | **16 (9%)** | **21 (12%)** | **55 (33%)** | |
+
+| Freshness samples, ms | Total | Flush to as-of time | Lag and request | Frames | Solve and labels | Store | Commit | Delivery | Later version |
+|---|---|---|---|---|---|---|---|---|---|
+| Median | 289 | -36 | 96 | 83 | 74 | 19 | 25 | 29 | 0 |
+| Slowest 1% | 693 | 168 | 205 | 144 | 78 | 26 | 33 | 20 | 18 |
+
+An acknowledgement takes 29 ms (p99 134), and a synchronous write 1.6 ms (p99 31 to 46). Past states take 2.3 s at p95, and over 5% of the what-ifs got no answer.
+
+**The tail has moved ahead of the solve.** Of the 404 ms between the median and the slowest 1%, 374 pass before the frames are loaded: the step waits for gateways whose
+acknowledgements are late, or for the attempt before it. The last worker is still last for lack of a core (19 ms in all, from 71).
+
+### What stands in the way
+
+| Obstacle | The measurement |
+|---|---|
+| Bytes written | 310 MB/s: 22 for each replica, 5 for each scanner, 8 for each result replica. The disk throttles there. In six storms of `9411adc`, the two with a write p99 over 70 ms had a freshness p99 of 1.8 and 3.0 s, and the others 0.7 to 1.3 s. Seed 9203's acknowledgement p99 is four times that of a normal day |
+| Log nodes: 8.4 cores, as before | At full size, a writer takes 0.78 cores (a quarter of its samples send acknowledgements), **each follower 0.33**, and each scanner 0.41. One writer saved 17% of a shard on its own, and none of that shows here; watermarks, step detection and half as many versions again are the likely reason. On a normal day log nodes fell from 6.0 to 4.5 cores |
+| Computing: 72 ms, for a limit of about 30 | The replay takes 47 to 50 ms. On a normal day, with a half-empty machine, it is 56 ms here. Passes over wide records are the largest part ([stage kernels](stage-kernels.md)) |
+| Frames | Workers are blocked for 15 ms on a normal day and 25 in the storm; building a shard's frames takes about 22 ms ([scheduling](attempt-scheduling.md)) |
+| Commit and delivery: 54 ms, for a limit of 8 | 15 ms pass between the commit and the API nodes' having loaded the version |
+| A full machine | A normal day has 198 / 269 ms on 9.4 cores, with 4 ms queued. `storm_poisson.toml`, on a host that withheld 1.5 cores, had 950 / 1,906 ms with 154 ms queued: a slightly slower machine triples the latency |
+
+### On the way
+
+| Commit or change | Storm p50 / p99, ms | Finding |
+|---|---|---|
+| `d0ea172`, host wait 1,056 s | 2,518 / never | The host withheld 7.7 cores. With Poisson steps, the checker reported a wrong breaker for 7.3 s, probably two periods that it had merged |
+| `80938df`, host wait 100 s | 425 / 794 | Under the idle scheduling policy, what-ifs and past states timed out, so it was withdrawn. With TLS the storm still collapsed, to a coverage of 83% |
+| `9411adc`, twice | 523 / 3,042; 388 / 1,760 | Both had disk stalls. With TLS: 561 / 1,092, and no collapse |
+| The same, with a scheduler slice of 0.5 ms for workers, sequencers and API nodes; also for log nodes | 362 / 886; 451 / 726 | Queued for 31 and 44 ms, against 49 and 23 without. No gain beyond the noise; not adopted |
+| The same, with the simulator confined to 10 cores of its own | 503 / 1,332 | Queued for 54 ms; no gain |
+
+### On separate machines, again (`66daa3b`)
+
+The same nine servers' layout with spares, and five machines for the gateways. **p50 572 ms and p99 1,242 ms on 17.1 server cores** (before: 613, 1,708 and 23.1), with no violation, in one run.
+The hypervisors withheld 22 to 33% of the CPU of four of the nine servers, so it is a measurement of slow machines. Workers computed for 83 ms, were queued for 8, and **blocked for 156**:
+49 for frames, 31 and 23 at the barriers, 40 in the merge tree, and 13 for the store. The commit took 65 ms. The last client had a version 611 ms after its as-of time.
+So on real machines the waiting dominates: each of about a dozen hops in series pays for a slow machine's wake-up. That asks for fewer hops, and for moving work off a slow machine.
+
+A second run had one machine lose power and unsynced writes, and later cut off another that had the first sequencer, an etcd member and two replicas. No promise was violated,
+with 2% of the gateways read back. **The version gaps were 997 and 1,584 ms**, p99 was 1,708 ms, and over 5% of the past states got no answer.
 
 ## Before the redesign (`b71dd33`)
 

@@ -81,10 +81,11 @@ async def test_a_report_is_overruled_when_the_versions_with_its_state_are_lost(s
             await client.report_breaker(breaker_id, "open", reason="seen on site", duration_s=3600)
             assert await get_reason() == Reason.OVERRIDE
             lost_names = [node.name for node in supervisor.nodes if node.shard == 1]
-            supervisor.processes.stop(["worker-0"])
+            # A worker can also read the states from an API node's cache, and they are then not lost.
+            supervisor.processes.stop(["worker-0", "api-0"])
             for name in lost_names:
                 supervisor.wipe_node(name, restart=False)
-            supervisor.processes.start([*lost_names, "worker-0"])
+            supervisor.processes.start([*lost_names, "worker-0", "api-0"])
             async with asyncio.timeout(TIMEOUT_S):
                 while "--confirm" not in (output := (await run_command("log", "accept-loss", config_path, 1))[1]):
                     pass

@@ -491,9 +491,6 @@ class Search:
 
 
 def _is_widened(narrow: Explanation, wide: Explanation) -> bool:
-    """Another position replaces a branch's equations instead of loosening them, so it is a rival."""
-    if any(item.kind == Kind.POSITION for item in wide - narrow):
-        return False
     return all(any(is_covered(item, other) for other in wide) for item in narrow - wide)
 
 
