@@ -70,7 +70,7 @@ acknowledgements are late, or for the attempt before it. The last worker is stil
 | Computing: 72 ms, for a limit of about 30 | The replay takes 47 to 50 ms. On a normal day, with a half-empty machine, it is 56 ms here. Passes over wide records are the largest part ([stage kernels](stage-kernels.md)) |
 | Frames | Workers are blocked for 15 ms on a normal day and 25 in the storm; building a shard's frames takes about 22 ms ([scheduling](attempt-scheduling.md)) |
 | Commit and delivery: 54 ms, for a limit of 8 | 15 ms pass between the commit and the API nodes' having loaded the version |
-| A full machine | A normal day has 198 / 269 ms on 9.4 cores, with 4 ms queued. `storm_poisson.toml`, on a host that withheld 1.5 cores, had 950 / 1,906 ms with 154 ms queued: a slightly slower machine triples the latency |
+| A full machine | A normal day has 198 / 269 ms on 9.4 cores, with 4 ms queued. `storm_poisson.toml`, on a host that withheld 1.5 cores, had 950 / 1,906 ms with 154 ms queued. That one run does not separate the workload from the host |
 
 ### On the way
 
