@@ -230,3 +230,15 @@ def test_unreadable_file_gets_its_cause(tmp_path, name, content, message):
     (tmp_path / name).write_text(content)
     with pytest.raises(InvalidInputError, match=message):
         read_model(tmp_path / name)
+
+
+def test_emergency_rating_is_the_temporary_limit_that_may_last_longest(tmp_path):
+    network = create_double_busbar_ring(5)
+    limits = [("L0", "ONE", -1, 500), ("L0", "ONE", 900, 700), ("L0", "ONE", 60, 900), ("L1", "ONE", -1, 500)]
+    limits += [("L2", "ONE", -1, 500), ("L2", "ONE", 900, 700), ("L2", "TWO", -1, 600)]
+    table = pd.DataFrame(limits, columns=["element_id", "side", "acceptable_duration", "value"])
+    table = table.assign(name=table["acceptable_duration"].astype(str), type="CURRENT", value=table["value"] * 1.0)
+    network.create_operational_limits(table.set_index("element_id"))
+    branches = read_model(save_network(network, tmp_path, ".xiidm")).grid.branches
+    current_a = np.array([branches.rating_mva, branches.emergency_rating_mva])[:, :4] / (3**0.5 * 0.110)
+    np.testing.assert_allclose(current_a, [[500, 500, 500, np.nan], [700, np.nan, 600, np.nan]])

@@ -4,6 +4,8 @@ import numpy as np
 import pandapower
 import pytest
 
+from gridtwin.model.grid import get_emergency_ratings
+from gridtwin.model.importers.matpower import parse_matpower
 from gridtwin.model.importers.system import read_model_with_sensors
 from gridtwin.offline import estimate_files
 from tests.whatif.cases import run_actions
@@ -104,3 +106,15 @@ def test_what_if_loads_a_transformer_by_its_current(tmp_path, rated_lv_kv, tap_p
     net.trafo.loc[0, "in_service"] = False
     loading_percent = next(item.loading_percent for item in result.flow_changes if item.branch_id == TRANSFORMER_ID + 1)
     assert loading_percent == pytest.approx(solve_network(net).res_trafo.loading_percent[1], abs=0.3)
+
+
+def test_emergency_rating_of_a_matpower_branch_is_its_next_higher_rating():
+    rates = ["100 120 150", "100 0 150", "100 100 150", "100 80 0", "0 120 150", "100 0 0"]
+    branches = parse_matpower(
+        "function mpc = ratings\nmpc.version = '2';\nmpc.baseMVA = 100;\n"
+        "mpc.bus = [1 3 0 0 0 0 1 1 0 110 1 1.1 0.9; 2 1 10 0 0 0 1 1 0 110 1 1.1 0.9];\n"
+        "mpc.gen = [1 10 0 99 -99 1 100 1 99 0];\n"
+        f"mpc.branch = [{';'.join(f'1 2 0 0.1 0 {rate} 0 0 1' for rate in rates)}];\n"
+    ).branches
+    np.testing.assert_equal(branches.emergency_rating_mva, [120, 150, *[np.nan] * 4])
+    np.testing.assert_equal(get_emergency_ratings(branches), [120, 150, 100, 100, np.nan, 100])

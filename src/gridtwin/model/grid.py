@@ -132,9 +132,11 @@ class Branches:
     switch_kind: ByteArray = field(default_factory=create_undeclared_codes)
     """A SwitchKind. The model's status of a switch is its normal position."""
     source_id: TextArray = field(default_factory=create_undeclared_texts)
+    emergency_rating_mva: FloatArray = field(default_factory=create_undeclared_column)
+    """The limit after a contingency, for the same quantity as `rating_mva`. NaN unless it is higher than that."""
 
     def __post_init__(self) -> None:
-        for name in ("rating_voltage_pu", "to_rating_voltage_pu", "switch_kind", "source_id"):
+        for name in ("rating_voltage_pu", "to_rating_voltage_pu", "switch_kind", "source_id", "emergency_rating_mva"):
             expand_undeclared_column(self, name, len(self))
 
     def __len__(self) -> int:
@@ -322,6 +324,16 @@ class Grid:
 def get_end_buses(grid: Grid) -> IndexArray:
     """Return each branch's bus indices, with shape (branch_count, 2), by Side."""
     return np.column_stack([grid.branches.from_bus_index, grid.branches.to_bus_index])
+
+
+def get_emergency_ratings(branches: Branches) -> FloatArray:
+    """Return each branch's limit after a contingency: `emergency_rating_mva`, or else `rating_mva`."""
+    return np.fmax(branches.emergency_rating_mva, branches.rating_mva)
+
+
+def select_emergency_ratings(rating_mva: FloatArray, temporary_mva: FloatArray) -> FloatArray:
+    """Return `emergency_rating_mva`, given the temporary limit that may last longest."""
+    return np.where((temporary_mva > rating_mva) & (temporary_mva < UNLIMITED_MW), temporary_mva, np.nan)
 
 
 def get_end_rating_voltages(branches: Branches) -> FloatArray:

@@ -144,6 +144,7 @@ def _validate_positions(grid: Grid) -> None:
 
 _OPTIONAL_FIELDS = {
     "rating_mva",
+    "emergency_rating_mva",
     "rating_voltage_pu",
     "to_rating_voltage_pu",
     "voltage_setpoint_pu",

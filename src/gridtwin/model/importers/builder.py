@@ -23,6 +23,7 @@ from gridtwin.model.grid import (
     create_empty_dependent_loads,
     create_empty_shunt_steps,
     create_empty_taps,
+    select_emergency_ratings,
 )
 from gridtwin.model.layout import derive_substations
 from gridtwin.model.settings import MAX_POSITION_COUNT, TAP_PARAMETERS, expand_positions
@@ -72,6 +73,7 @@ class GridBuilder:
         shift_deg: _Column = 0,
         rating_mva: _Column = np.nan,
         rating_voltage_pu: tuple[_Column, _Column] = (np.nan, np.nan),
+        temporary_rating_mva: _Column = np.nan,
     ) -> None:
         """Add pi-model branches. One without impedance, shunts or ratio becomes a coupler.
 
@@ -105,6 +107,7 @@ class GridBuilder:
                 is_to_closed=is_closed[1],
                 rating_voltage_pu=from_pu,
                 to_rating_voltage_pu=np.where(to_pu == from_pu, np.nan, to_pu),
+                emergency_rating_mva=select_emergency_ratings(rating, expand_column(temporary_rating_mva)),
             )
         )
 

@@ -8,7 +8,16 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray, Int64Array
 from gridtwin.errors import InvalidInputError
-from gridtwin.model.grid import Branches, BranchKind, Buses, Generators, Grid, ShuntSteps, Taps
+from gridtwin.model.grid import (
+    Branches,
+    BranchKind,
+    Buses,
+    Generators,
+    Grid,
+    ShuntSteps,
+    Taps,
+    select_emergency_ratings,
+)
 from gridtwin.model.importers.matlab import CaseFile, parse_case_file
 from gridtwin.model.layout import derive_substations
 from gridtwin.model.settings import MAX_POSITION_COUNT, create_uniform_shunt_steps, create_uniform_taps
@@ -124,7 +133,9 @@ def _find_buses(bus_id: Int64Array, table: str, field: str, numbers: FloatArray)
 
 
 def _convert_branches(branch: FloatArray, bus_id: Int64Array, base_kv: FloatArray, is_live: BoolArray) -> Branches:
-    from_number, to_number, resistance, reactance, charging, rating, _, _, tap, shift, status = branch.T.copy()
+    from_number, to_number, resistance, reactance, charging, *rates, tap, shift, status = branch.T.copy()
+    rate_a, rate_b, rate_c = rates
+    rating_mva = np.where((rate_a == 0) | (rate_a == np.inf), np.nan, rate_a)
     branch_id = np.arange(len(branch)) + 1
     require_rows(np.isin(status, (0, 1)), "branch", branch_id, "BR_STATUS", status, "0 or 1")
     from_bus = _find_buses(bus_id, "branch", "F_BUS", from_number)
@@ -148,9 +159,10 @@ def _convert_branches(branch: FloatArray, bus_id: Int64Array, base_kv: FloatArra
         to_susceptance_pu=charging / 2,
         ratio=ratio,
         shift_deg=shift,
-        rating_mva=np.where((rating == 0) | (rating == np.inf), np.nan, rating),
+        rating_mva=rating_mva,
         is_from_closed=is_closed,
         is_to_closed=is_closed.copy(),
+        emergency_rating_mva=select_emergency_ratings(rating_mva, np.where(rate_b > 0, rate_b, rate_c)),
     )
 
 

@@ -64,27 +64,31 @@ class BranchConverter:
         builder.add_branches(BranchKind.COUPLER, next(self._ids), decode_texts(get_names(table)), ends, is_closed)
 
     def _find_limits(self, ids: TextArray, side: bytes, kind: bytes) -> FloatArray:
-        """Return each element's permanent limit, or NaN."""
-        table = self._tables["operational_limits"]
-        is_selected = (table["type"] == kind) & (table["acceptable_duration"] == -1) & (table["value"] < 1e12)
-        is_selected &= (table["value"] > 0) & np.isin(table["side"], (side, b"NONE" if side == b"ONE" else side))
-        rows, is_found = find_rows(table["element_id"][is_selected], ids)
-        return np.append(table["value"][is_selected], np.nan)[np.where(is_found, rows, -1)]
+        """Return each element's permanent limit and its temporary one that may last longest, or NaN, as two rows."""
+        table, limits = self._tables["operational_limits"], np.full((2, len(ids) + 1), np.nan)
+        is_selected = (table["type"] == kind) & (table["value"] > 0) & (table["value"] < 1e12)
+        is_selected &= np.isin(table["side"], (side, b"NONE" if side == b"ONE" else side))
+        rows, is_found = find_rows(ids, table["element_id"][is_selected])
+        is_temporary = table["acceptable_duration"][is_selected] != -1
+        np.fmin.at(limits, (is_temporary.astype(np.intp), np.where(is_found, rows, -1)), table["value"][is_selected])
+        limits[1] = np.fmax(limits[0], limits[1])
+        return limits[:, :-1]
 
     def _find_ratings(
         self, ids: TextArray, sides: Sequence[bytes], ends: Sequence[IndexArray]
     ) -> tuple[FloatArray, FloatArray]:
-        """Return `rating_mva`, and `rating_voltage_pu` of both ends. A limit of the current prevails."""
+        """Return the permanent and temporary ratings, and `rating_voltage_pu` of both ends. Currents prevail."""
         current_mva = np.array(
             [
                 3**0.5 * self._nodes.base_kv[bus] * self._find_limits(ids, side, b"CURRENT") / 1e3
                 for side, bus in zip(sides, ends, strict=True)
             ]
         )
-        rating_mva = np.fmin(*current_mva)
-        voltage_pu = np.where(np.isnan(rating_mva), np.nan, np.nan_to_num(rating_mva / current_mva))
+        ratings_mva = np.fmin(*current_mva)
+        is_power = np.isnan(ratings_mva[0])
+        voltage_pu = np.where(is_power, np.nan, np.nan_to_num(ratings_mva[0] / current_mva[:, 0]))
         apparent_mva = np.fmin(*(self._find_limits(ids, side, b"APPARENT_POWER") for side in sides))
-        return np.where(np.isnan(rating_mva), apparent_mva, rating_mva), voltage_pu
+        return np.where(is_power, apparent_mva, ratings_mva), voltage_pu
 
     def _add_lines(
         self,
@@ -97,7 +101,7 @@ class BranchConverter:
         from_kv, to_kv = (self._nodes.base_kv[bus] for bus in ends)
         impedance = (table["r"] + 1j * table["x"]) / to_kv**2
         is_coupler = (shunts[0] == 0) & (shunts[1] == 0) & (from_kv == to_kv)
-        rating_mva, voltage_pu = self._find_ratings(table["id"], SIDE_NAMES[:2], ends)
+        ratings_mva, voltage_pu = self._find_ratings(table["id"], SIDE_NAMES[:2], ends)
         builder.add_branches(
             BranchKind.LINE,
             next(self._ids),
@@ -107,7 +111,8 @@ class BranchConverter:
             impedance=np.where((impedance == 0) & ~is_coupler, 1j * MIN_IMPEDANCE_PU, impedance),
             shunts=(shunts[0] * to_kv**2, shunts[1] * to_kv**2),
             ratio=to_kv / from_kv,
-            rating_mva=rating_mva,
+            rating_mva=ratings_mva[0],
+            temporary_rating_mva=ratings_mva[1],
             rating_voltage_pu=(voltage_pu[0], voltage_pu[1]),
         )
 
@@ -139,7 +144,7 @@ class BranchConverter:
         side = SIDE_NAMES[int(number) - 1] if number else b""
         ends = [nodes.get_buses(name, number or "1"), self._stars if number else nodes.get_buses(name, "2")]
         is_closed = [nodes.is_connected(name, number or "1"), nodes.is_connected(name, number or "2") | bool(number)]
-        rating_mva, voltage_pu = self._find_ratings(table["id"], (side, b"STAR") if number else SIDE_NAMES[:2], ends)
+        ratings_mva, voltage_pu = self._find_ratings(table["id"], (side, b"STAR") if number else SIDE_NAMES[:2], ends)
         names = join_text(get_names(table), f" winding {number}".encode() if number else b"")
         initial, owner, steps = self._list_steps(table["id"], side)
         present = np.zeros(len(initial), np.int64)
@@ -168,7 +173,8 @@ class BranchConverter:
                 shunts=((values["g"] + 1j * values["b"]) * to_kv**2, 0),
                 ratio=to_kv / (rho * from_kv),
                 shift_deg=0.0 - alpha,
-                rating_mva=rating_mva[rows],
+                rating_mva=ratings_mva[0, rows],
+                temporary_rating_mva=ratings_mva[1, rows],
                 rating_voltage_pu=(voltage_pu[0, rows], voltage_pu[1, rows]),
             )
 
