@@ -21,14 +21,20 @@ HOOKS = {
     "sequencer": [
         ("gridtwin.pipeline.sequencer:_Attempt.__init__", None, "started"),
         ("gridtwin.pipeline.head:HeadWriter.commit_version", "committing", "committed"),
+        ("gridtwin.pipeline.head:HeadWriter._store_manifest", "swapped", None),
     ],
     "worker": [
         ("gridtwin.pipeline.worker:Worker._run_attempt", "received", "stored"),
+        ("gridtwin.log.blobs:BlobStore.put", "encoded", None),
         ("gridtwin.estimation.estimator:Estimator.estimate", "fetched", "labelled"),
         ("gridtwin.estimation.estimator:Estimator._exchange_topology", "loaded", None),
         ("gridtwin.estimation.boundary.merge_tree:MergeTreeSolver.solve", "condensed", "solved"),
     ],
-    "api": [(f"gridtwin.api.feed:VersionFeed.{name}", None, "served") for name in ("_publish", "_load")],
+    "log": [("gridtwin.telemetry.service:FrameService._build_frames", "building", "built")],
+    "api": [
+        ("gridtwin.api.feed:VersionFeed._handle_version", "notified", None),
+        *((f"gridtwin.api.feed:VersionFeed.{name}", None, "served") for name in ("_publish", "_load")),
+    ],
 }
 """For each role: a function, and the marks of its start and its end."""
 SEARCH_FUNCTION = "gridtwin.estimation.estimator:Estimator.advance_deferred_search"
@@ -74,7 +80,7 @@ class Tracer:
         if name is None:
             return
         as_of_us = find_as_of_time(arguments, options) or self._solving_as_of_us
-        if name == "fetched":
+        if name in ("fetched", "committing"):
             self._solving_as_of_us = as_of_us
         system_s = resource.getrusage(resource.RUSAGE_THREAD).ru_stime
         queued_s = int(os.pread(self._schedstat, 100, 0).split()[1]) / 1e9

@@ -3,6 +3,7 @@
 import json
 import sys
 from collections import Counter, defaultdict
+from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
@@ -17,6 +18,12 @@ WORKER_PHASES = {
     "store": "stored",
 }
 """Each phase and the mark that ends it. Further rounds count as labels."""
+STEP_MARKS = (
+    *("started", "building", "built", "fetched", "solved", "labelled"),
+    *("encoded", "stored", "swapped", "committed", "notified", "served"),
+)
+"""`building` and `built` are of each replica's first response."""
+SLOWEST_STEP_COUNT = 6
 WALL, CPU, SYSTEM, QUEUED, SEARCH = range(5)
 FIGURES = {
     "p50": "freshness_p50_ms",
@@ -94,6 +101,23 @@ class Trace:
         later_count = sum(client["later_count"] for client in self.clients)
         print(f"later {100 * later_count / len(table):.2f}%; interval p50 p99 {intervals}")
 
+    def print_steps(self):
+        """Print when the last node passed each mark of a version that shows a step, after the step's first flush."""
+        first_flushes_us = {}
+        for flush_us, as_of_us, *_ in (step for client in self.clients for step in client["steps"]):
+            first_flushes_us[as_of_us] = min(flush_us, first_flushes_us.get(as_of_us, flush_us))
+        rows = []
+        for previous_us, as_of_us in pairwise(self.versions):
+            if as_of_us in first_flushes_us:
+                times = [max(self.get_times(previous_us, "labelled"), default=np.nan), as_of_us / 1e3]
+                times += [max(self.get_times(as_of_us, name), default=np.nan) for name in STEP_MARKS]
+                rows.append(np.array([*times, max(self.receipts[as_of_us])]) - first_flushes_us[as_of_us] / 1e3)
+        rows.sort(key=lambda row: row[-1])
+        print(f"{len(rows)} step versions: previous_labelled as_of", *STEP_MARKS, "clients")
+        print("median", format_row(np.median(rows, axis=0)))
+        for row in rows[-SLOWEST_STEP_COUNT:]:
+            print("slow", format_row(row))
+
     def print_phases(self):
         """Print medians over versions for the completion times, and means for the use of time and the tail's causes."""
         print("phase: half 90% last, its p99 | compute system search queued blocked | excess: start cpu queued blocked")
@@ -152,7 +176,7 @@ def print_figures(directory):
 
 
 def main():
-    directory, sections = Path(sys.argv[1]), sys.argv[2:] or ["samples", "phases", "disks", "figures"]
+    directory, sections = Path(sys.argv[1]), sys.argv[2:] or ["samples", "steps", "phases", "disks", "figures"]
     trace = Trace(directory) if set(sections) - {"figures"} and any(directory.glob("clients-*")) else None
     for section in sections:
         if section == "figures":

@@ -9,16 +9,19 @@
 - Results reveal a failed link only if another worker has an area on the same shard. In the simulation, the areas of a shard's only worker stayed
   unknown for the whole fault. This would explain the 4.0 s, but the node logs of that run were not kept.
 
-**Fix.** The sequencer asks two other workers which shards they reach (`ProbeShards`), and then the suspect. One that misses such a shard fails its
+**First fix, since deleted.** The sequencer asks two other workers which shards they reach (`ProbeShards`), and then the suspect. One that misses such a shard fails its
 link check, or is quarantined if its results lack frames. A shard that nobody reaches counts against nobody.
 
-**Test.** `test_a_worker_gets_no_areas_until_it_reaches_the_shard_again` and `test_areas_leave_a_cut_off_worker_that_alone_uses_their_shard`.
+It left a gap: if the frames timed out before the attempt did, the first detection took over 1 s. Two reruns on a loaded machine had 1.1 and 1.3 s, and the simulation 1.8 s.
+A prototype that probed at the first `FramesDelayed` passed the simulation, but could quarantine busy workers. Any verdict has that problem: it must be fast, and must not blame a slow worker.
 
-**Cost.** One new message, sent only during faults. Workers of earlier releases do not answer it, and are treated as before.
+**Fix.** There is no verdict. A worker whose request has had no answer for 0.15 s pings the shard's replicas, and if none answers in 0.1 s it sends the request through another worker
+(`pipeline/relay.py`). It goes on doing so until a ping succeeds. No area moves, and the sequencer's probes, the results' lists of shards and the cut-off quarantine are gone.
 
-**Remains.** If the frames time out before the attempt does, the first detection takes over 1 s: two reruns on a loaded machine had gaps of
-1.1 and 1.3 s (`tests/known_bugs/test_shard_links.py`). A prototype probed at the first `FramesDelayed`, and failed the attempt of a worker that
-was cut off. It passed that test, whose gap is 1.8 s without it. It is not included: it could quarantine busy workers, and still needs a run on a loaded cluster.
-A failed link check excludes only a minority of the workers, so one of two is still tried after each quarantine.
+- Relaying after a fixed delay, without the ping, would give an overloaded shard one more copy of every request.
+- The ping uses the connections of the frames, because each TCP connection leaves its backoff at another time.
+- Summaries for crew reports are relayed too. Otherwise the worker would withhold its reports for the whole fault, where moving its areas had restored them.
 
-A design without a verdict, not yet built: a worker hedges its frame request through a neighbouring worker. Only the cut-off link is then avoided, and no busy worker can be blamed.
+**Test.** `test_a_worker_that_is_cut_off_from_a_shard_keeps_its_areas_and_frames` allows 0.35 s beyond one solve without a complete version; the earlier tests allowed 1.0 and 2.5 s.
+
+**Remains.** A worker that reaches only a replica that declines has no frames. That takes two faults.

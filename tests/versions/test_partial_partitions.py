@@ -3,9 +3,11 @@
 import asyncio
 from itertools import pairwise
 
+import pytest
 import structlog
 
 from gridtwin.errors import UnavailableError
+from gridtwin.pipeline.relay import RelayShardRequest
 from gridtwin.versions.messages import RunAttempt
 from tests.versions.simulation import STORES, WORKERS, run_simulation
 from tests.versions.test_protocol_simulation import get_max_gap_s, read_areas
@@ -50,21 +52,17 @@ def test_the_standby_replaces_a_leader_whose_requests_reach_no_worker():
     assert get_max_gap_s(simulate_fault(inject_fault), FAULT_START_S) <= 3.0
 
 
-def test_areas_leave_a_worker_that_cannot_reach_their_healthy_shard():
+def test_a_worker_whose_connections_to_a_healthy_shard_are_refused_has_every_frame():
     def inject_fault(world):
         process = world.processes[WORKERS[1]]
-        fetch_frames = process.fetch_frames
 
-        async def fetch_reachable_frames(shard, *arguments):
+        async def require_shard_link(shard, timeout_s):
             if shard == 0:
                 raise UnavailableError(f"{shard=} is unreachable from {process.name}")
-            return await fetch_frames(shard, *arguments)
 
-        process.fetch_frames = fetch_reachable_frames
+        process.require_shard_link = require_shard_link
 
-    world = simulate_fault(inject_fault)
-    areas = read_areas(world, world.commits[-1][1])
-    assert [area for area, (frame_time_ms, _) in areas.items() if frame_time_ms is None] == []
+    assert get_max_complete_gap_s(simulate_fault(inject_fault)) <= 0.2
 
 
 def get_max_complete_gap_s(world):
@@ -77,28 +75,43 @@ def get_max_complete_gap_s(world):
     return max(second - first for first, second in pairwise([FAULT_START_S, *times_s, world.end_time_s]))
 
 
-def test_a_worker_gets_no_areas_until_it_reaches_the_shard_again():
+@pytest.mark.parametrize("solve_duration_s", [0.03, 0.2])
+@pytest.mark.parametrize("area_count", [len(WORKERS), 2 * len(WORKERS)])
+def test_a_worker_that_is_cut_off_from_a_shard_keeps_its_areas_and_frames(monkeypatch, area_count, solve_duration_s):
+    """With one area each, no other worker uses the shard. With slow solves, frames time out before the attempt."""
+    monkeypatch.setattr("tests.versions.simulation.AREA_COUNT", area_count)
+
     def inject_fault(world):
-        world.blocked_links.add((WORKERS[1], 0))
+        world.solve_duration_s = dict.fromkeys(WORKERS, solve_duration_s)
+        world.blocked_links.add((WORKERS[1], 1))
         world.loop.call_later(FAULT_DURATION_S - 3, world.blocked_links.clear)
 
     world = simulate_fault(inject_fault)
-    assert get_max_complete_gap_s(world) <= 1.0
-    assert len(world.commits[-1][1].parts) == len(WORKERS)
+    assert get_max_complete_gap_s(world) <= 0.35 + solve_duration_s
+    assert {len(manifest.parts) for time_s, manifest in world.commits if time_s > FAULT_START_S} == {len(WORKERS)}
 
 
-def test_areas_leave_a_cut_off_worker_that_alone_uses_their_shard(monkeypatch):
-    monkeypatch.setattr("tests.versions.simulation.AREA_COUNT", len(WORKERS))
+def test_a_cut_off_worker_changes_its_relay_and_returns_to_its_own_link():
+    def count_relayed_requests(world):
+        world.relayed_times_s = []
+        for name in WORKERS:
+            handlers = world.processes[name].handlers
 
-    async def run_scenario(world):
-        # With this duration, the attempt timeout exceeds FRAME_TIMEOUT_S.
-        world.solve_duration_s = dict.fromkeys(WORKERS, 0.2)
-        await asyncio.sleep(FAULT_START_S)
-        world.blocked_links.add((WORKERS[1], 1))
-        await asyncio.sleep(FAULT_DURATION_S)
+            def forward_request(request, handle_request=handlers[RelayShardRequest]):
+                world.relayed_times_s.append(world.loop.time())
+                return handle_request(request)
 
-    with structlog.testing.capture_logs():
-        assert get_max_complete_gap_s(run_simulation(run_scenario, seed=1)) <= 2.5
+            handlers[RelayShardRequest] = forward_request
+
+    def inject_fault(world):
+        count_relayed_requests(world)
+        world.blocked_links.add((WORKERS[1], 0))
+        world.loop.call_later(2, world.blocked_links.add, (WORKERS[2], 0))
+        world.loop.call_later(5, world.blocked_links.clear)
+
+    world = simulate_fault(inject_fault)
+    assert get_max_complete_gap_s(world) <= 0.6
+    assert FAULT_START_S + 4.5 < max(world.relayed_times_s) < FAULT_START_S + 5.5
 
 
 def test_a_lost_shard_does_not_keep_a_returning_worker_from_its_areas():

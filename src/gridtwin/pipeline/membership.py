@@ -2,10 +2,10 @@
 
 import functools
 from collections import Counter
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
 
-from gridtwin.versions.messages import HEARTBEAT_INTERVAL_S, AttemptResult
+from gridtwin.versions.messages import HEARTBEAT_INTERVAL_S
 
 MAX_HEARTBEATS_PER_S = 800
 """From all workers to one sequencer. Each costs a one-core machine about 0.3 ms, with its reply."""
@@ -18,8 +18,6 @@ PROBATION_S = 1.0
 """A worker must have been live for this long before it gets areas, so that a flapping one gets none."""
 MIN_QUARANTINE_S = 2.0
 MAX_QUARANTINE_S = 60.0
-CUT_OFF_TIMEOUT_S = 1.0
-"""A worker loses its areas after this long without frames from a shard that supplies another worker."""
 
 
 def get_heartbeat_interval_s(worker_count: int) -> float:
@@ -49,10 +47,6 @@ class WorkerMonitor:
         self._period_end_s = 0.0
         self._suspicion_counts: Counter[str] = Counter()
         """How often each worker has been at an end of a lost message since the last commit."""
-        self._cut_off_since_s: dict[str, float] = {}
-        self.missed_shards: dict[str, list[int]] = {}
-        """For each worker that lacked frames in the newest finished attempt, their shards."""
-        self._confirmed_cut_off: set[str] = set()
 
     def set_names(self, names: Sequence[str]) -> None:
         """A worker that is no longer among them is not selected, but can finish its attempts."""
@@ -151,27 +145,8 @@ class WorkerMonitor:
         self._suspicion_counts.update((name, awaited))
         return max((name, awaited), key=lambda end: (self._suspicion_counts[end], waiter_counts[end]))
 
-    def record_results(self, results: Mapping[str, AttemptResult], now_s: float) -> None:
-        """Note an attempt that every worker has finished."""
+    def record_finished_attempt(self) -> None:
         self._suspicion_counts.clear()
-        reached = {shard for result in results.values() for shard in result.reached_shards}
-        names = [name for name, result in results.items() if not reached.isdisjoint(result.missed_shards)]
-        self._cut_off_since_s = {name: self._cut_off_since_s.get(name, now_s) for name in names}
-        self.missed_shards = {name: result.missed_shards for name, result in results.items() if result.missed_shards}
-        self._confirmed_cut_off &= self.missed_shards.keys()
-
-    def confirm_cut_off(self, name: str) -> None:
-        """Note a failed probe of a shard that another worker reaches. It counts if the next result lacks frames too."""
-        self._confirmed_cut_off.add(name)
-
-    def find_cut_off_worker(self, now_s: float) -> str | None:
-        """Return a worker that keeps getting no frames from a healthy shard, once for each timeout or failed probe."""
-        expired = (name for name, since_s in self._cut_off_since_s.items() if now_s - since_s > CUT_OFF_TIMEOUT_S)
-        name = next(expired, min(self._confirmed_cut_off, default=None))
-        if name is not None:
-            self._cut_off_since_s.pop(name, None)
-            self._confirmed_cut_off.discard(name)
-        return name
 
 
 class HomeAssignment:

@@ -100,7 +100,7 @@ SENDER_ROLES: dict[str, tuple[Role, ...]] = {
     "ScanLateReadings": ("history",),
     # Served by workers.
     "BoundaryMessage": ("worker",),
-    "ProbeShards": ("worker", "sequencer"),
+    "RelayShardRequest": ("worker",),
     "RunAttempt": ("sequencer",),
     # Served by sequencers.
     "ActivateModel": (),

@@ -1,11 +1,13 @@
 """Fetches frames and watermarks from whichever replica of a shard answers first."""
 
-import time
+import asyncio
 from collections import defaultdict
-from collections.abc import Collection, Sequence
-from typing import NamedTuple
+from collections.abc import Sequence
+from typing import NamedTuple, Protocol
 
-from gridtwin.log.client import ShardClient
+import msgspec
+
+from gridtwin.log.client import Response
 from gridtwin.model.frame import Frame
 from gridtwin.telemetry.columns import decode_columns, split_frames
 from gridtwin.telemetry.messages import FramesRequest, FramesResponse, ProgressRequest, ShardProgress, WatermarkRequest
@@ -22,6 +24,24 @@ MIN_URGENT_LEAD_S = 0.001
 PROGRESS_HEDGE_DELAY_S = 0.08
 
 
+class ShardCaller(Protocol):
+    """The part of `ShardClient` that a worker can also have through another worker."""
+
+    shard_count: int
+
+    async def call(
+        self,
+        shard: int,
+        request: msgspec.Struct,
+        response_type: type[Response],
+        timeout_s: float,
+        *,
+        hedge_delay_s: float | None = None,
+        retry_delay_s: float | None = None,
+        channel: str = "",
+    ) -> Response: ...
+
+
 class FrameSet(NamedTuple):
     frames: list[Frame]
     cut: bytes
@@ -29,7 +49,7 @@ class FrameSet(NamedTuple):
 
 
 class FrameClient:
-    def __init__(self, shard_client: ShardClient) -> None:
+    def __init__(self, shard_client: ShardCaller) -> None:
         self._shard_client = shard_client
         self._latency_s: defaultdict[int, float] = defaultdict(float)
         """For each shard, a moving average over successful requests."""
@@ -58,7 +78,8 @@ class FrameClient:
         )
         # With a fixed delay, saturated replicas would all build every frame, which keeps them saturated.
         hedge_delay_s = lead_s + min(max(HEDGE_DELAY_S, 2 * self._latency_s[shard]), MAX_HEDGE_DELAY_S)
-        start_s = time.monotonic()
+        get_time_s = asyncio.get_running_loop().time
+        start_s = get_time_s()
         response = await self._shard_client.call(
             shard,
             request,
@@ -68,7 +89,7 @@ class FrameClient:
             retry_delay_s=RETRY_DELAY_S,
             channel=FRAMES_CHANNEL,
         )
-        self._latency_s[shard] += 0.1 * (time.monotonic() - start_s - lead_s - self._latency_s[shard])
+        self._latency_s[shard] += 0.1 * (get_time_s() - start_s - lead_s - self._latency_s[shard])
         frames = split_frames(areas, decode_columns(response.columns, response.reports))
         return FrameSet(frames, response.cut, response.newest_event_time_us)
 
@@ -76,9 +97,6 @@ class FrameClient:
         return await self._shard_client.call(
             shard, request, ShardProgress, timeout_s, hedge_delay_s=PROGRESS_HEDGE_DELAY_S, channel="progress"
         )
-
-    def avoid_hosts(self, hosts: Collection[str]) -> None:
-        self._shard_client.avoid_hosts(hosts)
 
     async def get_watermark(self, shard: int, timeout_s: float = 1.0) -> int:
         """Return the newest acknowledged event time that is not marked FUTURE, or 0 if there is no recent one."""

@@ -2,9 +2,8 @@
 
 from collections.abc import Sequence
 
-from gridtwin.log.client import ShardClient
 from gridtwin.log.cuts import decode_cut
-from gridtwin.telemetry.client import FRAMES_CHANNEL, HEDGE_DELAY_S, RETRY_DELAY_S
+from gridtwin.telemetry.client import FRAMES_CHANNEL, HEDGE_DELAY_S, RETRY_DELAY_S, ShardCaller
 from gridtwin.telemetry.crew_reports.core import Cursor, ReportState
 from gridtwin.telemetry.crew_reports.messages import ReadingSummary, SummaryRequest
 from gridtwin.telemetry.crew_reports.watches import Watch
@@ -36,7 +35,7 @@ class SummaryQuery:
                 self._groups.append(group)
 
     async def fetch_summary(
-        self, shards: ShardClient, as_of_us: int, cut: bytes = b"", is_past: bool = False
+        self, shards: ShardCaller, as_of_us: int, cut: bytes = b"", is_past: bool = False
     ) -> ReadingSummary:
         min_time_us = min(state.created_at_us for state in self.states)
         request = SummaryRequest(self._addresses, self._groups, min_time_us, self._start, as_of_us, cut, is_past)

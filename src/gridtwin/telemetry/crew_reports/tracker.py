@@ -10,7 +10,6 @@ import structlog
 
 from gridtwin.arrays import BoolArray
 from gridtwin.errors import GridtwinError, UnavailableError
-from gridtwin.log.client import ShardClient
 from gridtwin.log.head.manifest import Manifest
 from gridtwin.model.frame import CrewReport, Evidence, Frame
 from gridtwin.model.sensors import Position
@@ -74,7 +73,7 @@ class CrewReportTracker:
     def __init__(
         self,
         system: System,
-        shards: ShardClient,
+        shards: client.ShardCaller,
         reader: VersionReader,
         request_review: Callable[[ReviewRequest], Awaitable[Review]],
     ) -> None:
