@@ -165,6 +165,7 @@ function encodeControl(type, fields) {
 
 function encodeHello() {
   const hello = { gateway_id: gatewayId, credential, needs_sensors: !wireIndices, time_us: Date.now() * 1000 };
+  hello.proves_clock = true;
   return encodeControl(HELLO, { ...hello, ...tableHashes });
 }
 

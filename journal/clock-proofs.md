@@ -112,6 +112,22 @@ and left the nodes more CPU. For each log core, the overloaded nodes store about
 N203's reproduction script finds a digit by the former layout of `clock.json`, and so stops. It holds with `"samples":[[` in its pattern, and
 `test_a_changed_digit_in_each_file_changes_no_reading` replaces it.
 
+## A lead that a delay hides (J55)
+
+A gateway whose clock is 1.6 s fast, behind an uplink of 1.6 s, sends the same bytes at the same arrival times as a right one behind a downlink of 1.6 s. The node's
+round trip is the same too, so no rule can tell them apart. Both counted as good; both are now refused, and wait in their spools. The node needs no cooperation for
+that: a batch is sent after the Welcome, so its transmission time less the Welcome's bounds the lead, whatever the delays. Release 0.4.0 already told gateways to send a batch at once.
+
+| Option | Verdict |
+|---|---|
+| Bound the delay by the kernel's round trip | A proxy hides it, and so does the gateway's own send buffer |
+| Demand a proof only from a gateway that was once seen early or late | The evidence is at one replica, and the gateway reconnects to another |
+| Flag instead of refusing | It voids a right clock's readings for good |
+| **The first batch of each connection must be prompt, unless the Hello has `proves_clock`** | Chosen. A standby connection is idle at first, so its gateway must prove the clock itself. |
+
+A gateway that idles for over 1 s after the Welcome pays one reconnection. What remains is a lead and a delay that grow together on one connection, by the same
+amount to within 1 s, and a gateway that sends before the Welcome. The first equals a right clock with a pause in its traffic, and the protocol forbids the second.
+
 ## Independent check
 
 Ten gateways of this release and ten of 0.4.0 reported five times a second for 42 s, through delaying proxies, on a real cluster. Their faults were outages, pauses of

@@ -118,9 +118,6 @@ The rest of the difference is unexplained; the starvation begins with all gatewa
 A slow node makes gateways open their third connection and one for replay, and with TLS those handshakes kept a starved shard down for 30 s. A node now accepts two
 connections after a round of over 100 ms, a third connection waits for its process's turn, and a begun handshake is not cancelled. Their effect was not measured.
 
-**J55 is undecidable.** A gateway without samples whose clock is 1.6 s fast, behind an uplink of 1.6 s, sends the same bytes at the same arrival times as a
-right one behind a downlink of 1.6 s. The node's round trip is the same too.
-
 ## What remains
 
 - A writer's event loop is the limit of one stream: 0.55 of a core in the storm, and about 0.9 with TLS. A tenth is its standby table, in steps of 3 ms.

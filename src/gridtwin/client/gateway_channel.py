@@ -85,7 +85,8 @@ class Channel:
         self._response_time_s = 0.0
 
     def create_hello(self) -> wire.Hello:
-        return msgspec.structs.replace(self.delivery.callbacks.create_hello(self.name), accepts_moves=True)
+        hello = self.delivery.callbacks.create_hello(self.name)
+        return msgspec.structs.replace(hello, accepts_moves=True, proves_clock=True)
 
     def has_batches_in_flight(self) -> bool:
         return bool(self.in_flight)

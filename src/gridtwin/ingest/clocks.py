@@ -1,7 +1,8 @@
 """Checks the clock of a batch that its gateway has not proven. It does no I/O and reads no clock.
 
 A prompt arrival proves that the clock is not slow. A late one is either a delay or a slow clock, so the batch is
-refused until the gateway has a proof. See journal/clock-proofs.md.
+refused until the gateway has a proof. No arrival proves that the clock is not fast, because a delay hides a lead. That
+takes the gateway's own samples, or a transmission time close to the node's Welcome. See journal/clock-proofs.md.
 """
 
 import math
@@ -35,6 +36,9 @@ class ClockedConnection(Protocol):
     """The gateway's clock in its Hello, or 0. Such a gateway judges earlier times by the Welcome's sample."""
     welcome_time_us: int
     """The cluster time before every transmission of a batch, or 0 if the gateway did not wait for the Welcome."""
+    permission_time_us: int
+    """The cluster time of the Welcome or of the latest Credit, which the gateway answers with a batch."""
+    proves_clock: bool
 
     def get_silence_us(self) -> int: ...
 
@@ -46,6 +50,8 @@ class ClockMonitor:
         self._gateways = np.zeros(gateway_count, _GATEWAY_DTYPE)
         self._slow_clocks: dict[ClockedConnection, tuple[int, int]] = {}
         """Of gateways that take no samples: the lag that the Welcome has proven, and the last `sent_at_us`."""
+        self._unbounded_connections: set[ClockedConnection] = set()
+        """Those on which nothing has proven that the clock is not fast."""
         self._dispute = -math.inf, False
         """When `is_disputed` was last computed, and its result."""
 
@@ -54,6 +60,11 @@ class ClockMonitor:
 
     def remove_closed_connections(self) -> None:
         self._slow_clocks = {item: clock for item, clock in self._slow_clocks.items() if not item.is_closing}
+        self._unbounded_connections = {item for item in self._unbounded_connections if not item.is_closing}
+
+    def require_upper_bound(self, connection: ClockedConnection) -> None:
+        if not connection.proves_clock:
+            self._unbounded_connections.add(connection)
 
     def is_disputed(self, now_s: float) -> bool:
         """Return whether most gateways agree on another time, so that the cluster clock may be the wrong one."""
@@ -85,6 +96,24 @@ class ClockMonitor:
             is_unverified = is_ahead & (np.abs(leads_us - verified_leads_us[gateways]) > MAX_LEAD_CHANGE_US)
             results["verdict"][is_unverified] = Verdict.LEAD_UNVERIFIED
         verified_leads_us[gateways[~is_ahead]] = 0
+
+    def check_upper_bounds(self, connections: Sequence[ClockedConnection], results: RecordArray, now_us: int) -> None:
+        """Refuse the batches whose clock may be fast although their arrival shows no lead. Delays must not be deducted.
+
+        A batch is sent after its permission, so its transmission time less that of the permission bounds the lead.
+        """
+        leads_us, unbounded = results["clock_lead_us"], self._unbounded_connections
+        if not unbounded and leads_us.max() <= MAX_CLOCK_LEAD_US:
+            return
+        for row, (connection, lead_us) in enumerate(zip(connections, leads_us.tolist(), strict=True)):
+            if lead_us > MAX_CLOCK_LEAD_US:
+                if results["verdict"][row] <= Verdict.REPLAY:
+                    self.require_upper_bound(connection)
+            elif connection in unbounded:
+                if now_us + lead_us - connection.permission_time_us <= MAX_CLOCK_LEAD_US:
+                    unbounded.remove(connection)
+                elif results["verdict"][row] <= Verdict.REPLAY and results["has_good_time"][row]:
+                    results["verdict"][row] = Verdict.CLOCK_UNBOUNDED
 
     def check_lags(
         self,

@@ -53,6 +53,10 @@ _UNPROVEN_MESSAGE = (
     "sent_at_us is over 1 s behind the cluster clock; take a sample of that clock, or reconnect and wait for the "
     "Welcome, so that a slow clock can be distinguished from a delay"
 )
+_UNBOUNDED_MESSAGE = (
+    "sent_at_us is over 1 s after the Welcome, and no earlier batch proves that the clock is not fast; reconnect, and "
+    "send a batch as soon as the Welcome arrives"
+)
 DISPUTE_MESSAGE = "most gateways agree on a time that is over 1 s from the cluster clock; check the cluster's clocks"
 _LEAD_MESSAGE = "the batch is ahead of the cluster clock, which this node cannot verify at present"
 
@@ -181,6 +185,7 @@ class Committer:
         )
         self.points.mark_batches(np.frombuffer(payload, np.uint8), results)
         self.clocks.check_leads(results, is_time_verified)
+        self.clocks.check_upper_bounds(connections, results, now_us)
         if not is_time_verified:  # Otherwise `now_us` is not the present time.
             deduct_reading_delays(connections, results)
         self.clocks.check_lags(connections, payload, results, now_us, time.monotonic())
@@ -314,6 +319,9 @@ class Committer:
             connection.suspend_reading(DISK_SHARE_RETRY_DELAY_S)
         elif verdict == Verdict.CLOCK_DISPUTED:
             _refuse_batches(connection, batches, "unavailable", 1.0, DISPUTE_MESSAGE, "disputed")
+        elif verdict == Verdict.CLOCK_UNBOUNDED:
+            _refuse_batches(connection, batches, "unavailable", MIN_RETRY_DELAY_S, _UNBOUNDED_MESSAGE, "unproven")
+            connection.close()
         else:
             self._refuse_as_unproven(connection, batches)
 

@@ -54,7 +54,8 @@ class GatewayConnection(asyncio.Protocol):
         self.principal: Principal | None = None
         self.channel: wire.Channel = "live"
         self.backlog_reading_count = 0
-        self.judged_until_us = self.welcome_time_us = 0
+        self.judged_until_us = self.welcome_time_us = self.permission_time_us = 0
+        self.proves_clock = False
         self.unproven_period_s = -math.inf, -math.inf
         """The first and the last time of the latest series of refusals for lack of a proof."""
         self.verified_lead_us = 0

@@ -46,6 +46,8 @@ class Verdict(IntEnum):
     """Set by the clock check: either the batch is from the future, or this node's clock is behind."""
     CLOCK_DISPUTED = 11
     """Set by the clock check: the gateway's clock differs from the cluster's, and so do most others."""
+    CLOCK_UNBOUNDED = 12
+    """Set by the clock check: a delay on the uplink may hide that the gateway's clock is fast."""
 
 
 RESULT_DTYPE = np.dtype(

@@ -83,6 +83,9 @@ class Hello(msgspec.Struct, frozen=True, omit_defaults=True):
     restore_id: str | None = None
     """From a gateway without a sensor table: that of its first Welcome, or empty before it."""
     accepts_moves: bool = False
+    proves_clock: bool = False
+    """The gateway holds each time until its own samples prove that its clock was not fast. Otherwise its first batch
+    has to prove that, by following the Welcome at once."""
 
     def __repr__(self) -> str:
         return f"Hello(gateway_id={self.gateway_id!r}, channel={self.channel!r})"
