@@ -12,7 +12,7 @@ from tests.polling import TIMEOUT_S
 
 def test_present_is_the_later_of_the_cluster_clock_and_the_advanced_watermarks():
     cluster_time_us, now_s = 50_000_000, 7.0
-    monitor = CurrencyMonitor(2, lambda: cluster_time_us, lambda: now_s)
+    monitor = CurrencyMonitor(lambda: [0, 1] * 4, lambda: cluster_time_us, lambda: now_s)
     monitor.record_watermark(0, 0, requested_at_s=7.0)
     assert monitor.get_present_us() == 50_000_000
     monitor.record_watermark(1, 60_000_000, requested_at_s=7.0)
@@ -22,7 +22,7 @@ def test_present_is_the_later_of_the_cluster_clock_and_the_advanced_watermarks()
 
 def test_areas_of_a_shard_that_has_not_answered_for_five_seconds_are_stale():
     now_s = 0.0
-    monitor = CurrencyMonitor(2, lambda: 0, lambda: now_s)
+    monitor = CurrencyMonitor(lambda: [0, 1] * 4, lambda: 0, lambda: now_s)
     has_frame = {0: True, 1: True, 2: False, 3: True}
     assert monitor.find_stale_areas(has_frame) == [0, 1, 2, 3]
     monitor.record_watermark(0, 0, requested_at_s=1.0)
@@ -35,14 +35,17 @@ def test_areas_of_a_shard_that_has_not_answered_for_five_seconds_are_stale():
 
 async def test_a_failed_watermark_poll_is_repeated_before_the_next_interval(monkeypatch):
     monkeypatch.setattr("gridtwin.api.currency.POLL_INTERVAL_S", 10 * TIMEOUT_S)
-    monitor, errors = CurrencyMonitor(1, lambda: 0, lambda: 0.0), [UnavailableError("the table is being rebuilt")]
+    monitor, errors = (
+        CurrencyMonitor(lambda: [0] * 8, lambda: 0, lambda: 0.0),
+        [UnavailableError("the table is being rebuilt")],
+    )
 
     async def get_watermark(shard):
         if errors:
             raise errors.pop()
         return 0
 
-    task = asyncio.create_task(monitor.run(get_watermark, [0]))
+    task = asyncio.create_task(monitor.run(get_watermark, lambda: [0]))
     try:
         async with asyncio.timeout(TIMEOUT_S):
             while monitor.find_stale_areas({0: True}):

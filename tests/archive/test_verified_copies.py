@@ -210,7 +210,7 @@ def test_scrubbing_repairs_an_audit_file_that_nobody_reads(tmp_path):
     for number in (1, 2):
         (path := audit_files.AuditFiles(directory).get_path(number)).write_bytes(b"records %d" % number)
         os.utime(path, (0, 0))
-    config = SimpleNamespace(log=log_config, get_nodes=lambda _: (), total_shard_count=0)
+    config = SimpleNamespace(log=log_config, get_nodes=lambda _: (), total_shard_count=0, blob_shards=[])
     audit_log = AuditLog(
         SimpleNamespace(data_directory=directory, config=config, peers=None, server=Mock(), clock=None), None
     )

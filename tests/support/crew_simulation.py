@@ -15,7 +15,6 @@ from msgspec.structs import replace
 from gridtwin.errors import UnavailableError
 from gridtwin.history.late_flows import LateFlowReviewer
 from gridtwin.history.past_reports import PastReports
-from gridtwin.history.shard_client import get_area_cuts
 from gridtwin.log.cuts import CutTracker, decode_cut
 from gridtwin.log.entries import Entry
 from gridtwin.log.head.manifest import Manifest, PartRef
@@ -23,6 +22,7 @@ from gridtwin.model.assembly import build_system
 from gridtwin.model.catalog import get_keys
 from gridtwin.model.frame import Evidence
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position, Quality, SensorKind
+from gridtwin.model.shard_map import create_initial_map
 from gridtwin.model.state import Reason, create_unknown_area_state
 from gridtwin.model.system import get_gateway_areas
 from gridtwin.protocol.batch import HAS_FUTURE_READINGS, HEADER_DTYPE, MAX_EVENT_TIME_US, create_batches, encode_batch
@@ -170,7 +170,10 @@ class Result(NamedTuple):
 class World:
     """It also stands for the shard client, the version reader, the scan client and the past states."""
 
-    shard_count = len(AREAS)
+    initial_shard_count = len(AREAS)
+
+    def get_map(self, _):
+        return create_initial_map(len(AREAS), len(AREAS))
 
     def __init__(self, duration_s=10_000):
         self.loop, self.now_us, self.models = InlineLoop(), NOW_US, create_models()
@@ -230,7 +233,7 @@ class World:
 
     def list_readings(self, time_s):
         """Return the readings in the newest version's cuts, under the keys that the model at `time_s` has or had."""
-        counts = {area: decode_cut(cut)[1] for area, cut in get_area_cuts(self.manifests[-1]).items()}
+        counts = {area: decode_cut(cut)[1] for area, cut in self.manifests[-1].parts[0].get_area_cuts().items()}
         return [
             reading
             for model, area, entry, reading in self.stored
@@ -279,7 +282,7 @@ class World:
     async def _run_attempt(self, is_decided=True, frameless_areas=(), racing_readings=(), is_committed=True):
         """`racing_readings` are stored after the frames were built, and before the summaries."""
         as_of_us, model, tracker = self.now_us, self.model, self.tracker
-        cuts = get_area_cuts(self.manifests[-1]) if self.manifests else dict.fromkeys(AREAS, b"")
+        cuts = self.manifests[-1].parts[0].get_area_cuts() if self.manifests else dict.fromkeys(AREAS, b"")
         frames = dict.fromkeys(AREAS)
         tracker.request_summaries(as_of_us)
         for shard in self.shards:
@@ -320,7 +323,7 @@ class World:
         system = await self.load_model(head, time_us)
         model, (frames, _) = (
             self.models[int(system.content_hash)],
-            await self.fetch_frames(system.content_hash, head, time_us, AREAS),
+            await self.fetch_frames(system, head, time_us, AREAS),
         )
         base = await self.find_version_as_of(time_us, head)
         decisions = await PastReports(self, self).decide_reports(system, base, head, time_us, frames, assumed)
@@ -345,10 +348,10 @@ class World:
         await asyncio.sleep(self.review_delay_s)
         return (await self._estimate_past(head, time_us, assumed))[0]
 
-    async def fetch_frames(self, model_hash, manifest, time_us, areas, sensors=()):
+    async def fetch_frames(self, system, manifest, time_us, areas, sensors=()):
         model, cuts, frames, slots = (
-            self.models[int(model_hash)],
-            get_area_cuts(manifest),
+            self.models[int(system.content_hash)],
+            manifest.parts[0].get_area_cuts(),
             {},
             np.zeros(len(sensors), SLOT_DTYPE),
         )

@@ -6,6 +6,7 @@ import pytest
 
 from gridtwin.errors import UnavailableError
 from gridtwin.log.entries import Entry
+from gridtwin.model.shard_map import create_initial_map
 from gridtwin.runtime.config import EstimationConfig
 from gridtwin.telemetry.columns import decode_columns, split_frames
 from gridtwin.telemetry.crew_reports.core import Cursor
@@ -21,7 +22,9 @@ def create_service(min_complete_age_s=0.0, notify_peer=lambda notice: None, expe
     clock = SimpleNamespace(get_time_us=lambda: NOW_US)
     node, peer = SimpleNamespace(name="a"), SimpleNamespace(name="b")
     config = SimpleNamespace(shard_count=1, estimation=EstimationConfig(as_of_lag_ms=lag_ms))
-    context = SimpleNamespace(system=create_system(), config=config, node=node, clock=clock)
+    context = SimpleNamespace(
+        system=create_system(), shard_map=create_initial_map(2, 1), config=config, node=node, clock=clock
+    )
     replica = SimpleNamespace(
         shard=0,
         is_complete=lambda max_age_s: max_age_s >= min_complete_age_s,

@@ -5,9 +5,9 @@ from collections import defaultdict
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from gridtwin.history.shard_client import get_area_cuts
 from gridtwin.log.client import ShardClient
 from gridtwin.log.head.manifest import Manifest
+from gridtwin.log.head.version_cuts import VersionCuts
 from gridtwin.model.frame import CrewReport, Evidence, Frame
 from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.system import System
@@ -97,11 +97,12 @@ class PastReports:
         return decisions
 
     async def _advance_states(self, system: System, items: list[_PastReport], known_at: Manifest, time_us: int) -> None:
-        shard_count, cuts = self._shards.shard_count, get_area_cuts(known_at)
-        watches = await asyncio.to_thread(create_watches, system, [item.breaker for item in items], shard_count)
+        shard_map, cuts = self._shards.get_map(system), VersionCuts(known_at, self._shards.initial_shard_count)
+        watches = await asyncio.to_thread(create_watches, system, [item.breaker for item in items], shard_map)
         groups: defaultdict[tuple[int, Cursor, bytes], list[tuple[ReportState, Watch]]] = defaultdict(list)
         for item, watch in zip(items, watches, strict=True):
-            for shard, cut in {(area % shard_count, cuts[area]) for area in watch.stored_areas}:
+            placements = ((area, shard) for area in watch.stored_areas for shard in shard_map.list_stored_shards(area))
+            for shard, cut in {(shard, cuts.get_cut(area, shard)) for area, shard in placements}:
                 groups[shard, item.state.get_cursor(shard), cut].append((item.state, watch))
         queries = [(SummaryQuery(shard, watched), cut) for (shard, _, cut), watched in groups.items()]
         summaries = await asyncio.gather(

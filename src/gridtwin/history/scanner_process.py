@@ -22,7 +22,6 @@ MAX_RING_BYTES = 256 << 20
 class ScannerSettings(msgspec.Struct):
     store_directory: str
     shard: int
-    shard_count: int
     log: LogConfig
 
 

@@ -1,4 +1,4 @@
-"""Derives the changes of breakers whose reports are on several shards, as after a gateway has moved.
+"""Derives the changes of breakers whose reports are on several shards, as after a gateway or an area has moved.
 
 A shard lacks some of the reports between its own, so only the merged runs of all shards show what has changed.
 """
@@ -14,13 +14,18 @@ from gridtwin.history.claims import merge_claims
 from gridtwin.history.messages import ScanBreakerChanges, ScanBreakerRuns, ScannedBreakerRuns
 from gridtwin.history.position_changes import StatusSensors, list_changes
 from gridtwin.history.summary_kernels import CLAIM_DTYPE
+from gridtwin.model.shard_map import ShardMap
 from gridtwin.telemetry.layout import STATUS_LOOKBACK_US
 
 
-def find_multi_shard_breakers(sensors: StatusSensors, is_requested: BoolArray, shard_count: int) -> BoolArray:
-    is_selected, has_points = sensors.select_keys(is_requested), np.zeros((shard_count, len(is_requested)), np.bool_)
-    has_points[sensors.area[is_selected] % shard_count, sensors.breaker_index[is_selected]] = True
-    is_multi_shard: BoolArray = has_points.sum(axis=0) > 1
+def find_multi_shard_breakers(sensors: StatusSensors, is_requested: BoolArray, shard_map: ShardMap) -> BoolArray:
+    is_selected = sensors.select_keys(is_requested)
+    stored_shards = [shard_map.list_stored_shards(area) for area in range(len(shard_map.area_shards))]
+    lowest, highest = np.array([(shards[0], shards[-1]) for shards in stored_shards])[sensors.area[is_selected]].T
+    breakers, some_shard = sensors.breaker_index[is_selected], np.zeros(len(is_requested), np.int64)
+    some_shard[breakers] = lowest
+    is_multi_shard = np.zeros(len(is_requested), np.bool_)
+    is_multi_shard[breakers[(lowest != highest) | (lowest != some_shard[breakers])]] = True
     return is_multi_shard
 
 

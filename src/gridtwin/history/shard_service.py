@@ -84,7 +84,7 @@ class ShardHistory:
             self._stop_process()
             self._lost_segment_count = store.lost_segment_count
         if self._process is None:
-            settings = ScannerSettings(str(store.directory), self._replica.shard, config.shard_count, config.log)
+            settings = ScannerSettings(str(store.directory), self._replica.shard, config.log)
             self._process = ScannerProcess(settings)
         job = ScanJob(
             scan, store.list_open_segments(), model, list(self._process.ring.locations), store.budget.bytes_per_s

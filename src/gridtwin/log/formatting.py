@@ -109,19 +109,19 @@ async def is_store_intact(metadata: MetadataStore, name: str) -> bool:
 
 
 async def is_added_shard(metadata: MetadataStore, config: ClusterConfig, membership: Membership) -> bool:
-    """Whether this is a result shard of which a store with versions has no trace. A member registers once it serves."""
+    """Whether this is a later shard of which a store with versions has no trace. A member registers once it serves."""
     shard = membership.shard
-    if shard < config.shard_count or membership.epoch or (await fetch_head(metadata)).manifest is None:
+    if shard < config.initial_shard_count or membership.epoch or (await fetch_head(metadata)).manifest is None:
         return False
     registered_shards = {record.shard for record in await fetch_node_records(metadata)}
     # A store that has just been restored lacks the records of all shards.
-    has_others = registered_shards.issuperset(range(config.shard_count))
+    has_others = registered_shards.issuperset(range(config.initial_shard_count))
     return has_others and shard not in registered_shards and not await is_shard_published(metadata, config, shard)
 
 
 async def is_shard_published(metadata: MetadataStore, config: ClusterConfig, shard: int) -> bool:
     """Whether the newest version names entries of `shard`, without which the shard refuses reads."""
-    published = await fetch_published_entries(metadata, shard, config.shard_count)
+    published = await fetch_published_entries(metadata, shard, config.initial_shard_count)
     return bool(published.blob_ids or any(published.cuts))
 
 

@@ -9,6 +9,7 @@ from gridtwin.arrays import ByteArray, IndexArray
 from gridtwin.model.grid import Grid
 from gridtwin.model.keys import Keys
 from gridtwin.model.sensors import Sensors
+from gridtwin.model.shard_map import ShardMap
 
 
 @dataclass(frozen=True)
@@ -79,6 +80,8 @@ class System:
     content_hash: str
     keys: Keys | None = None
     """None in a cluster's first model. See `model.catalog.get_keys`."""
+    shard_map: ShardMap | None = None
+    """None until an area is moved. See `ClusterConfig.get_shard_map`."""
 
 
 def get_gateway_areas(system: System) -> IndexArray:

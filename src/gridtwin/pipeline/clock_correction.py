@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from gridtwin.errors import DataDeletedError, GridtwinError, UnavailableError
 from gridtwin.log.client import ShardClient
 from gridtwin.log.head.manifest import Manifest
+from gridtwin.log.head.version_cuts import VersionCuts
 from gridtwin.model.sensors import MAX_READING_AGE_US, Quality
 from gridtwin.model.times import format_time
 from gridtwin.protocol.batch import MAX_EVENT_TIME_US
@@ -85,7 +86,7 @@ class ClockCorrection:
 
     async def _review_overrides(self, context: NodeContext, shards: ShardClient, manifest: Manifest) -> None:
         """The clock may have been ahead while overrides were written, but no version."""
-        for shard in range(shards.shard_count):
+        for shard in context.shard_map.shards:
             request = OverridesRequest(self._get_time_us() + MAX_AS_OF_LEAD_US, selection="later")
             later = await shards.call(shard, request, list[Override], OVERRIDE_TIMEOUT_S)
             if any(item.created_at_us > request.as_of_us for item in later):
@@ -107,14 +108,14 @@ async def _require_unused_period(
     if any(item.first_as_of_us > now_us for item in (await context.models.list_activations(manifest))[1:]):
         raise UnavailableError("the model was changed at a time ahead of the clock")
     point_count = len(queries.catalog)
-    cuts = {(area % shards.shard_count, cut) for part in manifest.parts for area, cut in part.get_area_cuts().items()}
-    for shard in range(shards.shard_count):
+    cuts = VersionCuts(manifest, shards.initial_shard_count)
+    for shard in context.shard_map.shards:
         start_us = context.clock.get_time_us() + LIVE_MARGIN_US
         request = ReadingsRequest([(0, point_count)], start_us, MAX_EVENT_TIME_US, MAX_PAGE_READING_COUNT)
         await _require_no_good_reading(shards, shard, request)
         # The cuts have not advanced since the clock was set back, so their readings are not live.
         request = replace(request, start_us=now_us - MAX_READING_AGE_US - RESTART_MARGIN_US, end_us=start_us)
-        for cut in (cut for cut_shard, cut in cuts if cut and cut_shard == shard):
+        for cut in cuts.list_cuts(shard):
             with contextlib.suppress(DataDeletedError):
                 await _require_no_good_reading(shards, shard, replace(request, cut=cut))
 

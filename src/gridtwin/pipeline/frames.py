@@ -2,11 +2,12 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 import structlog
 
 from gridtwin.errors import UnavailableError
+from gridtwin.log.head.version_cuts import VersionCuts
 from gridtwin.model.frame import Frame
 from gridtwin.telemetry.client import RETRY_DELAY_S, FrameClient
 from gridtwin.versions.messages import FRAME_TIMEOUT_S, RunAttempt
@@ -20,12 +21,22 @@ logger = structlog.get_logger()
 
 
 class FrameFetcher:
-    def __init__(self, client: FrameClient, shard_count: int, model_hash: str) -> None:
+    def __init__(self, client: FrameClient, area_shards: Sequence[int], model_hash: str) -> None:
         self._model_hash = model_hash
         self._client = client
-        self._shard_count = shard_count
+        self.area_shards = area_shards
+        self._required_cuts: dict[int, list[bytes]] = {}
+        """After a move of areas, by shard, what its next cut must contain. An attempt fails without such a cut."""
         self._failed_shards: set[int] = set()
         self._probes: dict[int, asyncio.Task[tuple[list[Frame], bytes] | None]] = {}
+
+    def start_generation(self, base_cuts: VersionCuts, areas: Sequence[int]) -> dict[int, bytes]:
+        """Return the `previous_cuts` of the generation's first attempt."""
+        moves = ((shard, self.area_shards[area]) for area, shard in base_cuts.get_area_shards().items())
+        self._required_cuts = {
+            shard: base_cuts.list_cuts(shard) for move in moves if move[0] != move[1] for shard in move
+        }
+        return {area: base_cuts.get_cut(area, self.area_shards[area]) for area in areas}
 
     async def fetch_frames(
         self,
@@ -42,12 +53,14 @@ class FrameFetcher:
         is_first = attempt.generation is not None
         shard_areas: dict[int, list[int]] = defaultdict(list)
         for area in previous_cuts:
-            shard_areas[area % self._shard_count].append(area)
+            shard_areas[self.area_shards[area]].append(area)
         requests = {}
         for shard, areas in shard_areas.items():
             if shard in self._failed_shards and not is_first and not self._probes[shard].done():
                 continue
-            distinct_cuts = sorted({previous_cuts[area] for area in areas} - {b""})
+            distinct_cuts = sorted(
+                {*(previous_cuts[area] for area in areas), *self._required_cuts.get(shard, ())} - {b""}
+            )
             task = asyncio.create_task(self._fetch_shard(shard, areas, attempt, distinct_cuts))
             requests[shard] = self._probes[shard] = task
         suspect = [task for shard, task in requests.items() if shard in self._failed_shards]
@@ -70,6 +83,11 @@ class FrameFetcher:
             if task.done() and (result := task.result()) is not None:
                 frames.update(zip(shard_areas[shard], result[0], strict=True))
                 cuts.update(dict.fromkeys(shard_areas[shard], result[1]))
+                self._required_cuts.pop(shard, None)
+        if missing_shards := sorted(self._required_cuts.keys() & shard_areas.keys()):
+            raise UnavailableError(
+                f"shards={missing_shards} have no frames, which the first version after a move needs"
+            )
         return frames, cuts
 
     async def _fetch_shard(

@@ -1,9 +1,10 @@
 """Polls each shard for its watermark and its steps, on behalf of a sequencer."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 from gridtwin.errors import GridtwinError
+from gridtwin.log.client import run_for_each_shard
 from gridtwin.telemetry.client import FrameClient
 from gridtwin.telemetry.messages import ProgressRequest, ShardProgress
 
@@ -20,13 +21,13 @@ def get_polling_interval_s(shard_count: int) -> float:
 
 async def poll_shards(
     client: FrameClient,
-    shard_count: int,
+    list_shards: Callable[[], Collection[int]],
     is_leader: Callable[[], bool],
     get_median_lag_us: Callable[[], int],
     handle_progress: Callable[[int, ShardProgress | None], None],
 ) -> None:
     """Run until cancelled. `handle_progress` gets None for a shard of which no replica has answered."""
-    interval_s, get_time_s = get_polling_interval_s(shard_count), asyncio.get_running_loop().time
+    interval_s, get_time_s = get_polling_interval_s(len(list_shards())), asyncio.get_running_loop().time
 
     async def poll_shard(shard: int) -> None:
         while True:
@@ -40,6 +41,4 @@ async def poll_shards(
             factor = 1 if is_leader() and progress is not None else STANDBY_INTERVAL_FACTOR
             await asyncio.sleep(polled_at_s + factor * interval_s - get_time_s())
 
-    async with asyncio.TaskGroup() as tasks:
-        for shard in range(shard_count):
-            tasks.create_task(poll_shard(shard))
+    await run_for_each_shard(list_shards, poll_shard)

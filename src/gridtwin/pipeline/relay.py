@@ -47,7 +47,7 @@ class ShardRelay:
     """A `ShardCaller` for frames and summaries. It also relays those of other workers."""
 
     def __init__(self, context: NodeContext, shards: ShardClient) -> None:
-        self.shard_count = shards.shard_count
+        self.get_map = shards.get_map
         self._context, self._shards = context, shards
         self._unreachable_shards: set[int] = set()
         self._probes: dict[int, asyncio.Task[None]] = {}

@@ -72,7 +72,7 @@ def build_successor(previous: System, grid: Grid, sensors: Sensors) -> System:
     )
     keys = keep_circuit_ids(previous, replace(system, keys=keys))
     keys = replace(keys, earlier_tables=_list_earlier_tables(catalog, PointCatalog(replace(system, keys=keys))))
-    system = replace(system, keys=keys)
+    system = replace(system, keys=keys, shard_map=previous.shard_map)
     return replace(system, content_hash=compute_content_hash(system))
 
 

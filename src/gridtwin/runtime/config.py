@@ -4,11 +4,15 @@ import functools
 import hashlib
 import os
 import unicodedata
-from typing import Literal
+from typing import TYPE_CHECKING, Literal
 
 import msgspec
 
 from gridtwin.errors import NotFoundError
+
+if TYPE_CHECKING:
+    from gridtwin.model.shard_map import ShardMap
+    from gridtwin.model.system import System
 
 NODE_ID_HEADER = "Gridtwin-Node-Id"
 REPLICA_COUNT = 3
@@ -137,21 +141,45 @@ class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omi
     """The names or addresses of proxies and NAT that clients dial. `gridtwin cluster certify` adds them to every
     host's certificate."""
     result_shard_count: int = 0
-    """This many shards, those with the highest numbers, have no areas and no gateways. Versions and answers are stored
-    there, so that they never queue behind readings. It takes three more log nodes for each, so it pays only on a grid
-    whose log nodes are busy. See journal/result-shard.md."""
+    """This many shards, the last that are not in `added_shards`, have no areas and no gateways. Versions and answers
+    are stored there, so that they never queue behind readings. It takes three more log nodes for each, so it pays only
+    on a grid whose log nodes are busy. See journal/result-shard.md."""
+    added_shards: tuple[int, ...] = ()
+    """The shards of readings that `cluster add-shard` has added; never edit it. They store no results."""
+    shard_group_size: int | None = None
+    """Of the first shard map, as in `create_initial_map`; never edit it."""
     log: LogConfig = LogConfig()
     ingest: IngestConfig = IngestConfig()
     estimation: EstimationConfig = EstimationConfig()
 
     @property
     def shard_count(self) -> int:
-        """Of the shards that store readings. Area a belongs to shard a % shard_count, which scatters adjacent areas."""
+        """Of `reading_shards`, whose numbers need not be consecutive."""
         return self.total_shard_count - self.result_shard_count
+
+    @property
+    def initial_shard_count(self) -> int:
+        """Of the shards that stored readings when the cluster was created."""
+        return self.shard_count - len(self.added_shards)
+
+    @property
+    def reading_shards(self) -> list[int]:
+        return [*range(self.initial_shard_count), *self.added_shards]
+
+    @property
+    def blob_shards(self) -> list[int]:
+        """Those that may store versions, answers and the audit log."""
+        return [shard for shard in range(self.total_shard_count) if shard not in self.added_shards]
 
     @property
     def total_shard_count(self) -> int:
         return len({node.shard for node in self.nodes if node.shard is not None})
+
+    def get_shard_map(self, system: "System") -> "ShardMap":
+        from gridtwin.model.shard_map import create_initial_map  # Most commands need no NumPy.
+
+        area_count = system.partition.area_count
+        return system.shard_map or create_initial_map(area_count, self.initial_shard_count, self.shard_group_size)
 
     def get_node_id(self, node: NodeConfig) -> str:
         """Return a hash of the node's directory, which differs between the clusters of one machine."""

@@ -28,6 +28,7 @@ class LiveTable:
         """None until a rebuild has finished."""
         self.steps = StepDetector(layout)
         self._areas = areas
+        self.area_set = frozenset(areas)
         self._backlog: list[Entry] = []
 
     def add_entry(self, entry: Entry, min_step_time_us: int | None = None) -> None:

@@ -20,6 +20,8 @@ class PartRef(msgspec.Struct, frozen=True, array_like=True):
     cuts: tuple[bytes, ...]
     """The distinct cuts. They are in the manifest so that a new generation gets them even if `blob` is unreachable."""
     cut_indices: tuple[int, ...]
+    cut_shards: tuple[int, ...] = ()
+    """For each of `cuts`. See `VersionCuts`."""
 
     def get_area_cuts(self) -> dict[int, bytes]:
         return {area: self.cuts[index] for area, index in zip(self.areas, self.cut_indices, strict=True)}

@@ -78,6 +78,7 @@ class CrewReportTracker:
         request_review: Callable[[ReviewRequest], Awaitable[Review]],
     ) -> None:
         self._system, self._shards, self._reader, self._request_review = system, shards, reader, request_review
+        self._shard_map = shards.get_map(system)
         self._areas: dict[int, dict[ReportId, _Tracked]] = {}
         self._base: Manifest | None = None
         self._as_of_us = 0
@@ -245,7 +246,7 @@ class CrewReportTracker:
         """Find their watched points, and the states that the former areas of moved breakers have."""
         starts = self._system.partition.breaker_start
         breakers = [int(starts[item.area]) + item.report.row for item in items if item.report]
-        watches = await asyncio.to_thread(create_watches, self._system, breakers, self._shards.shard_count)
+        watches = await asyncio.to_thread(create_watches, self._system, breakers, self._shard_map)
         for item, watch in zip(items, watches, strict=True):
             item.watch = None if item.state.is_orphan else watch
         if moved := [item for item in items if item.state.is_orphan]:
@@ -273,7 +274,7 @@ class CrewReportTracker:
         """Rule 1. The cut of another area is unknown here, so its shard's summary counts if it has the as-of time."""
         if item.watch is None or item.state.overruled_at_us:
             return []
-        own_shard, cut, missing = item.area % self._shards.shard_count, cuts.get(item.area), []
+        own_shard, cut, missing = self._shard_map.area_shards[item.area], cuts.get(item.area), []
         for shard in item.watch.points:
             cursor = item.state.get_cursor(shard)
             if cursor.cut is None or cursor.as_of_us != self._as_of_us:
@@ -288,7 +289,7 @@ class CrewReportTracker:
         for item in items:
             for shard in self._list_missing_shards(item, cuts):
                 if shard not in item.requests or item.requests[shard].done():
-                    cut = cuts.get(item.area, b"") if shard == item.area % self._shards.shard_count else b""
+                    cut = cuts.get(item.area, b"") if shard == self._shard_map.area_shards[item.area] else b""
                     groups[shard, item.state.get_cursor(shard), cut].append(item)
         for (shard, _, cut), members in groups.items():
             task = self._start_task(self._advance_cursors(shard, members, self._as_of_us, cut))
@@ -313,7 +314,7 @@ class CrewReportTracker:
                 await asyncio.sleep(client.RETRY_DELAY_S)
         query.add_summary(summary, as_of_us, self._as_of_us)
         for item in items:
-            if shard == item.area % self._shards.shard_count:
+            if shard == self._shard_map.area_shards[item.area]:
                 item.required_cut = cut
             if _get_time_s() - start_s <= self._frames_duration_s + MAX_WAIT_S:
                 item.slow_shards.discard(shard)

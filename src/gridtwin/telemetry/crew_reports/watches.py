@@ -9,6 +9,7 @@ import numpy as np
 from gridtwin.model.catalog import get_branch_keys, list_element_keys, list_units
 from gridtwin.model.grid import get_end_buses
 from gridtwin.model.sensors import ELEMENT_TYPES, ElementType, SensorKind, Side
+from gridtwin.model.shard_map import ShardMap
 from gridtwin.model.system import System, get_gateway_areas
 from gridtwin.model.validation import find_home_buses
 
@@ -31,7 +32,7 @@ class Location(NamedTuple):
 
 class Watch(NamedTuple):
     points: dict[int, list[WatchedPoint]]
-    """By shard, with the retired points: a moved gateway's former shard can have readings that the new one lacks."""
+    """By shard, with the retired points: after a move, the former shard can have readings that the new one lacks."""
     stored_areas: set[int]
     """Of all `points`."""
     analog_sensors: list[int]
@@ -44,7 +45,7 @@ class Watch(NamedTuple):
     """Those that `analog_sensors` had before a move. Their later readings count only once they are forwarded."""
 
 
-def create_watches(system: System, breakers: Sequence[int], shard_count: int) -> list[Watch]:
+def create_watches(system: System, breakers: Sequence[int], shard_map: ShardMap) -> list[Watch]:
     """It reads every sensor once, so call it in a thread, for many `breakers` at once."""
     grid, sensors, keys = system.grid, system.sensors, system.keys
     branches, branch_index = grid.branches, system.breakers.branch_index[breakers]
@@ -71,18 +72,19 @@ def create_watches(system: System, breakers: Sequence[int], shard_count: int) ->
                 watch.analog_sensors.append(row)
                 watch.analog_areas.add(area)
                 watch.analog_locations[sensors.id[row]] = Location(area, address)
-            _add_point(watch, WatchedPoint(address, source), area, shard_count)
-        _add_retired_points(watch, system, breaker, grid.buses.id[buses].tolist(), shard_count)
+            _add_point(watch, WatchedPoint(address, source), area, shard_map)
+        _add_retired_points(watch, system, breaker, grid.buses.id[buses].tolist(), shard_map)
         watches.append(watch)
     return watches
 
 
-def _add_point(watch: Watch, point: WatchedPoint, area: int, shard_count: int) -> None:
-    watch.points[area % shard_count].append(point)
+def _add_point(watch: Watch, point: WatchedPoint, area: int, shard_map: ShardMap) -> None:
+    for shard in shard_map.list_stored_shards(area):
+        watch.points[shard].append(point)
     watch.stored_areas.add(area)
 
 
-def _add_retired_points(watch: Watch, system: System, breaker: int, bus_ids: list[int], shard_count: int) -> None:
+def _add_retired_points(watch: Watch, system: System, breaker: int, bus_ids: list[int], shard_map: ShardMap) -> None:
     if (keys := system.keys) is None:
         return
     retired = keys.retired
@@ -98,7 +100,7 @@ def _add_retired_points(watch: Watch, system: System, breaker: int, bus_ids: lis
         gateway_key = int(retired.gateway_key[row])
         address = gateway_key << WIRE_INDEX_BITS | int(retired.wire_index[row])
         point = WatchedPoint(address, retired.id[row].decode() if is_status[row] else NO_AREA)
-        _add_point(watch, point, area := int(keys.gateways.area[gateway_key]), shard_count)
+        _add_point(watch, point, area := int(keys.gateways.area[gateway_key]), shard_map)
         current = watch.analog_locations.get(retired.id[row])
         if current is not None and current.address >> WIRE_INDEX_BITS != gateway_key:
             watch.former_locations.append((retired.id[row], Location(area, address)))
