@@ -15,6 +15,8 @@ import structlog
 
 from gridtwin.errors import UnavailableError
 from gridtwin.log.client import LogPing, Response, ShardClient
+from gridtwin.model.shard_map import ShardMap
+from gridtwin.model.system import System
 from gridtwin.runtime.config import NodeConfig
 from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.rpc import call_hedged
@@ -47,12 +49,14 @@ class ShardRelay:
     """A `ShardCaller` for frames and summaries. It also relays those of other workers."""
 
     def __init__(self, context: NodeContext, shards: ShardClient) -> None:
-        self.get_map = shards.get_map
         self._context, self._shards = context, shards
         self._unreachable_shards: set[int] = set()
         self._probes: dict[int, asyncio.Task[None]] = {}
         self._preferred_name = ""
         context.server.register(RelayShardRequest, self._forward_request)
+
+    def get_map(self, system: System) -> ShardMap:
+        return self._shards.get_map(system)
 
     async def call(
         self,

@@ -9,6 +9,8 @@ import msgspec
 
 from gridtwin.log.client import Response
 from gridtwin.model.frame import Frame
+from gridtwin.model.shard_map import ShardMap
+from gridtwin.model.system import System
 from gridtwin.telemetry.columns import decode_columns, split_frames
 from gridtwin.telemetry.messages import FramesRequest, FramesResponse, ProgressRequest, ShardProgress, WatermarkRequest
 
@@ -27,7 +29,7 @@ PROGRESS_HEDGE_DELAY_S = 0.08
 class ShardCaller(Protocol):
     """The part of `ShardClient` that a worker can also have through another worker."""
 
-    shard_count: int
+    def get_map(self, system: System) -> ShardMap: ...
 
     async def call(
         self,
