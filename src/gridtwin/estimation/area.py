@@ -357,5 +357,14 @@ class Area:
             return State(*tables, state.rejections)
         state = self._labeller.label_estimate(frame, self.solver.structure, tie_table, is_grid_silent, tables)
         reported = frame.quantities, frame.breakers
-        check_state(self.final_checks, tables, state.settings, reported, tie_table, inputs.as_of_us, inputs.is_live)
+        check_state(
+            self.final_checks,
+            tables,
+            state.settings,
+            reported,
+            tie_table,
+            inputs.as_of_us,
+            inputs.is_live,
+            is_grid_silent,
+        )
         return state

@@ -59,7 +59,7 @@ ANALOG_DTYPE = np.dtype(
 ENERGIZED_DTYPE = np.dtype(
     [("value", "u1"), ("label", "u1"), ("reason", "u1"), ("flags", "u1"), ("evidence_age_us", "<i4")]
 )
-"""`evidence_age_us` is 0 unless `flags` has CRITICAL."""
+"""`evidence_age_us` is 0 unless `flags` has CRITICAL, or the value is inferred from positions."""
 
 BREAKER_DTYPE = np.dtype(
     [

@@ -106,6 +106,13 @@ def is_decided(hypotheses: int) -> bool:
 
 
 @compile_inline
+def has_free_flow(end: RecordArray, side: int, hypotheses: int) -> bool:
+    """Return whether the `hypotheses` about an open branch leave undecided whether `end` draws the line's charging."""
+    may_be_closed = hypotheses & (TO_CLOSED if side else FROM_CLOSED) != 0
+    return bool(may_be_closed and not is_decided(hypotheses) and end["open_term"] != 0)
+
+
+@compile_inline
 def is_unreported(ends: RecordArray, index: int) -> bool:
     return bool(ends[2 * index].report == UNREPORTED or ends[2 * index + 1].report == UNREPORTED)
 
@@ -191,7 +198,7 @@ def assign_modes(tables: Tables, is_isolated: bool) -> bool:
                 end.mode = MODE_SHORT if branch.is_short else MODE_SERIES
             elif modelled != 0 and modelled & closed_here == 0:
                 end.mode = MODE_ZERO
-            elif modelled != 0 and modelled & BOTH_CLOSED == 0 and (is_decided(modelled) or end.open_term == 0):
+            elif modelled != 0 and modelled & BOTH_CLOSED == 0 and not has_free_flow(end, side, modelled):
                 end.mode = MODE_SHUNT
             else:
                 end.mode = MODE_FREE if end.is_own else MODE_REMOTE

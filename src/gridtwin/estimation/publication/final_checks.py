@@ -14,6 +14,7 @@ from gridtwin.estimation.publication.cells import CellIndex, create_cell_index, 
 from gridtwin.estimation.publication.confirmation import ConfirmationHistory
 from gridtwin.estimation.publication.label_rules import check_labels
 from gridtwin.estimation.publication.status_latch import StatusLatches, withhold_doubted_reports
+from gridtwin.estimation.publication.supply_paths import withhold_unsupported_energization
 from gridtwin.estimation.publication.unchecked import flag_unchecked_values
 from gridtwin.model.catalog import list_element_keys
 from gridtwin.model.state import State
@@ -29,6 +30,7 @@ class FinalChecks(Struct):
     _cells: CellIndex
     _ages_us: IndexArray
     _nearer_ages_us: IndexArray
+    _is_isolated: IndexArray
     _confirmation: ConfirmationHistory
     _latches: StatusLatches
     _widens_sigmas: bool
@@ -40,7 +42,7 @@ class FinalChecks(Struct):
         self._keys = {kind: list_element_keys(system, kind, slice(*starts[kind][area : area + 2])) for kind in starts}
         far_slots = tables.ends["tie_slot"][1::2][: len(self._keys["branch"])]
         self._cells = create_cell_index(system, range(area, area + 1), max_age_us, far_slots)
-        self._ages_us, self._nearer_ages_us = np.zeros((2, tables.own_count), np.int32)
+        self._ages_us, self._nearer_ages_us, self._is_isolated = np.zeros((3, tables.own_count), np.int32)
         self.clear_history()
 
     def clear_history(self) -> None:
@@ -70,6 +72,7 @@ def check_state(
     tie_table: RecordArray,
     as_of_us: int,
     is_live: bool,
+    is_grid_silent: bool,
 ) -> None:
     """Change `state` and its `settings` in place. `frame` is the unfiltered quantities, all of them, and breakers."""
     (buses, energized, branches, breakers), (quantities, reports), ages_us = state, frame, checks._ages_us
@@ -77,6 +80,9 @@ def check_state(
     flag_unchecked_values(checks._tables, tie_table, ages_us, energized, breakers)
     withhold_doubted_reports(checks._latches, checks._tables, state, tie_table, ages_us, as_of_us)
     checks.unfounded_count += check_labels(checks._cells, state, settings, quantities, reports, tie_table)
+    withhold_unsupported_energization(
+        checks._tables, tie_table, is_grid_silent, state, checks._nearer_ages_us, checks._is_isolated
+    )
     if checks._widens_sigmas:
         if is_live:
             confirmation.cover_history(checks._confirmation, quantities, buses, branches, ages_us, as_of_us)

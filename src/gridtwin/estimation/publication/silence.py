@@ -41,6 +41,12 @@ def _is_withheld(status: int, is_superseded: bool) -> bool:
 
 
 @compile_inline
+def is_tie_withheld(record: RecordArray) -> bool:
+    """Return whether the area of a tie end withholds the values of its bus."""
+    return bool(record["silence"] & _IS_WITHHELD)
+
+
+@compile_inline
 def _is_obsolete(past: RecordArray) -> bool:
     """Return whether a change has made a reading too uncertain to hold its value."""
     return bool(past["doubt_variance"] > past["variance"])
@@ -82,7 +88,7 @@ def _withhold_inferred_flows(tables: Tables, tie_table: RecordArray, index: int,
 
 
 @compile_helper
-def _withhold_inferred_powers(
+def withhold_inferred_powers(
     tables: Tables, tie_table: RecordArray, index: int, buses: RecordArray, branches: RecordArray
 ) -> None:
     bus = tables.buses[index]
@@ -110,7 +116,7 @@ def withhold_unconfirmed_values(
     for index in tables.tie_ends:
         flags = tie_table[tables.ends[index ^ 1].tie_slot].silence
         if flags & _IS_SUPERSEDED:
-            _withhold_inferred_powers(tables, tie_table, widen_integer(tables.ends[index].bus), buses, branches)
+            withhold_inferred_powers(tables, tie_table, widen_integer(tables.ends[index].bus), buses, branches)
         elif flags & _IS_WITHHELD and not is_grid_silent:
             _withhold_inferred_flows(tables, tie_table, widen_integer(index) // 2, branches)
     is_overdue = (gateway_status == _LATE) | (gateway_status == _SILENT)
@@ -129,12 +135,12 @@ def withhold_unconfirmed_values(
             continue
         for column in range(2):
             withhold_value(buses[index, column], _NO_EVIDENCE)
-        _withhold_inferred_powers(tables, tie_table, index, buses, branches)
+        withhold_inferred_powers(tables, tie_table, index, buses, branches)
         # A neighbour's injection can be the sum of this gateway's old flow and of newer ones.
         for position in range(bus.incident_start, bus.incident_stop if is_superseded[bus.gateway] else 0):
             far_bus = widen_integer(tables.ends[tables.incident_ends[position]].far_bus)
             if far_bus < tables.own_count:
-                _withhold_inferred_powers(tables, tie_table, far_bus, buses, branches)
+                withhold_inferred_powers(tables, tie_table, far_bus, buses, branches)
     for index in range(len(tables.ends)):
         end = tables.ends[index]
         if end.breaker < 0 or not _is_withheld(gateway_status[end.gateway], is_superseded[end.gateway]):
