@@ -46,7 +46,7 @@ with the first four seed 12 (a wrong position for 5.24 s), and with all five see
 
 The rules only withhold. The storm's coverage was 99.8% with them (seeds 7302 and 7303); their cost in the instances was not measured apart.
 
-## Six violations on overloaded servers: open
+## Six violations on overloaded servers
 
 A scaled-down `starved_gateways.toml` (seed 77108; 1,200 buses, 180 gateways) broke P5 for two buses' energization and four values of one branch and its bus.
 This trace is from the run's record, which has every version's errors but only five whole states. Times are from the start of the warm-up.
@@ -62,7 +62,7 @@ and no usable status. Versions were about 0.65 s apart and arrived 2.0 to 3.2 s 
 
 **Energization is not withheld with the positions that it rests on.** Neither dead bus has a sensor of its own. Three gaps in the code apply:
 
-1. `withhold_unconfirmed_values` withholds a bus by its own gateway, and skips a bus without one. `tests/known_bugs/test_late_gateways.py` reproduces this with punctual versions.
+1. `withhold_unconfirmed_values` withholds a bus by its own gateway, and skips a bus without one. That also happens with punctual versions.
 2. That rule ends when a gateway goes from `SILENT` to `EXPIRED`, and `find_oldest_ages` gives 0 for a bus with no reading nearby. That fits the return of bus 479's neighbours.
    Why their branches still counted as closed is not known.
 3. `withhold_old_positions` and the client's `get_current_breakers` expire breakers only. Energization has an evidence age only if it is `critical`; bus 1183's was not.
@@ -76,7 +76,22 @@ Twelve such closings on the ring, without added noise, were all inferred correct
 
 A replay of the same seed (`--gateway-speed 0.66 --interval-ms 650 --worker-count 2`) has no violation: no false value, and wrong energization for at most 2.7 s.
 
-Nothing was changed. Extending `withhold_old_positions` to energization would catch bus 479 at 15.89 s, but neither its age of 0 nor bus 1183. The proposed fixes:
+### The fixes
 
-- After all positions are withheld, keep an inferred energization only if published closed positions connect the bus to a live reading, and give it that path's oldest evidence age. Expire it as a position expires.
-- Withhold a flow that rests on `_bound_open_flow`, and its bus's injection, unless an open position of the branch is published.
+**Energization.** Extending `withhold_old_positions` to the existing ages would have caught bus 479 at 15.89 s, but neither its age of 0 nor bus 1183. Replays then showed the likely
+cause for bus 1183: positions that an old conclusion infers have an age of exactly 5 s, so the worker hides them on display, while the energization that rests on them stayed.
+
+The last check of an area (`publication/supply_paths.py`) now keeps the energization of a bus without a reading only if published positions or a significant flow connect it to
+a bus whose reading is still published. A dead bus may instead be surrounded by published openings. The bus gets the age of the oldest position on its best path, and
+expires on display with it. Across a border the check sees the far bus's reading and whether its gateway is withheld, but not the far area's own paths: two buses without
+readings on either side of a closed tie still support each other.
+
+| Option | Result |
+|---|---|
+| Withhold every inferred power of such a bus too | Coverage fell from over 95% to 94.2% beside a distrusted gateway (`test_alignment.py`). A live bus's powers already cover an opening, so only a dead bus loses them |
+| Let any idle meter show an opening | A silent gateway's last zero kept a restored bus dead. The meter's own bus must be published |
+| Give the path the age of its reading too | Not built: under slow scans every such bus would vanish briefly in each scan |
+
+**The false flow** reproduced once two conditions were added to the ring: charging too small to locate the opening, and searches that do not finish. Both ends then have free
+flows, the meter leaves no residual, and only the search that the step had requested would have noticed. An opening now becomes unconfirmed when a free end's meter shows a flow,
+by the rule that already applied to discounted readings, and that requests a search. Five of six cases in `test_supply_paths.py` had a false flow 8 s after the closing; none has now.

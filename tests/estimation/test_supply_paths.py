@@ -26,7 +26,7 @@ def test_bus_without_sensors_is_not_shown_energized_behind_a_withheld_bus(timeli
     timeline.switch_branch(10, False)
     state = timeline.advance(3)
     assert [state.energized[timeline.find_bus(bus_id)]["label"] for bus_id in (8, 9)] == [Label.UNKNOWN] * 2
-    assert (state.buses[timeline.find_bus(9)]["label"] == Label.UNKNOWN).all()
+    assert (state.buses[timeline.find_bus(9), :2]["label"] == Label.UNKNOWN).all()
     timeline.silent_gateways = set()
     energized = timeline.advance(3).energized[timeline.find_bus(9)]
     assert (energized["label"], energized["value"]) == (Label.INFERRED, 0)
@@ -40,6 +40,7 @@ def test_bus_without_sensors_is_not_shown_dead_behind_a_withheld_opening(timelin
     timeline.switch_branch(10, True)
     state = timeline.advance(2)
     assert state.energized[timeline.find_bus(9)]["label"] == Label.UNKNOWN
+    assert (state.buses[timeline.find_bus(9)]["label"] == Label.UNKNOWN).all()
 
 
 def test_energization_expires_on_display_with_its_position(timeline):

@@ -143,6 +143,7 @@ def withhold_unsupported_energization(
         if not (is_grid_silent and target.value):  # Otherwise its values belong to one recent state, like all others.
             for column in range(2):
                 withhold_value(buses[index, column], _TOPOLOGY_UNKNOWN)
+        if not target.value:  # A live bus's powers already cover an opening, or their readings would support it.
             withhold_inferred_powers(tables, tie_table, index, buses, branches)
         target.value, target.label, target.reason = 0, _UNKNOWN, _TOPOLOGY_UNKNOWN
         target.flags = target.evidence_age_us = 0
