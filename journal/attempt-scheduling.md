@@ -111,7 +111,7 @@ All but the first row shared their cores with a second cluster, and the host wit
 neither confirm nor refute the limit of 1 s, and must be repeated on free cores.
 
 **`starved_gateways` broke P5** six times (seed 77108; 1,200 buses, 40,000 sensors, 180 gateways, 12 areas, 300,000 readings/s, on the same overloaded cores): a flow of 0 was false for 3.5 s,
-and a dead bus was shown energized for 6.0 s. [The trace](late-gateways.md#six-violations-on-overloaded-servers-open) is with the other late-gateway errors.
+and a dead bus was shown energized for 6.0 s. [The trace](late-gateways.md#six-violations-on-overloaded-servers) is with the other late-gateway errors.
 
 **The rolling upgrade from 0.4.0** ran twice with TLS, under the gateways and clients of 0.4.0's benchmark; only the second load lasted to its end. No reading was lost.
 
