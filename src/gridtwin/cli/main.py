@@ -24,6 +24,7 @@ COMMAND_MODULES = (
     "export",
     "history",
     "whatif",
+    "contingencies",
     "simulate",
     "bench",
     "verify",

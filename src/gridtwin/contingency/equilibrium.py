@@ -10,6 +10,12 @@ import numpy as np
 from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, Int64Array
 from gridtwin.contingency import newton
 from gridtwin.contingency.case import Case
+from gridtwin.contingency.generator_rules import (
+    RELEASE_TOLERANCE_PU,
+    ReactiveLimits,
+    dispatch_units,
+    switch_reactive_limits,
+)
 from gridtwin.contingency.network import TOLERANCE_PU, NodeSolution
 from gridtwin.contingency.starts import join_voltages
 from gridtwin.contingency.units import compute_reactive_ranges, share_reactive_power
@@ -19,9 +25,6 @@ from gridtwin.model.power_flow import solve_power_flow
 
 REACTIVE_TOLERANCE_MVAR = 1.0
 REACTIVE_TOLERANCE_FRACTION = 0.01
-RELEASE_TOLERANCE_PU = 0.002
-RELEASE_BACKOFF = 8.0
-"""Each release of a generator multiplies its tolerance by this, so that it cannot alternate between limits forever."""
 MAX_REACTIVE_ROUND_COUNT = 8
 MAX_BALANCING_ROUND_COUNT = 20
 COLLAPSE_RELIEF_FRACTION = 0.3
@@ -84,7 +87,8 @@ def compute_reactive_tolerances(case: Case) -> FloatArray:
     limits_mvar = np.abs(case.generators.min_q_mvar), np.abs(case.generators.max_q_mvar)
     size_mvar = np.maximum(*(np.where(limit_mvar < UNLIMITED_MW, limit_mvar, 0) for limit_mvar in limits_mvar))
     resolution_mvar = 2 * TOLERANCE_PU * case.grid.base_mva
-    return np.asarray(np.clip(REACTIVE_TOLERANCE_FRACTION * size_mvar, resolution_mvar, REACTIVE_TOLERANCE_MVAR))
+    tolerance_mvar = case.tolerance_scale * np.minimum(REACTIVE_TOLERANCE_FRACTION * size_mvar, REACTIVE_TOLERANCE_MVAR)
+    return np.asarray(np.maximum(tolerance_mvar, min(resolution_mvar, REACTIVE_TOLERANCE_MVAR)))
 
 
 def expand_neighbourhood(case: Case, is_member: BoolArray, radius: int) -> BoolArray:
@@ -187,7 +191,7 @@ def _solve_ac(case: Case) -> _Voltages:
     generators, network, base_mva = case.generators, case.network, float(case.grid.base_mva)
     bus_node, node_bus, island = network.structure.bus_node, network.structure.node_bus, network.bus_island
     has_source, generator_island = _find_islands(case), island.take(generators.bus_index)
-    is_source = _find_sources(case) & has_source.take(generator_island)
+    is_source = find_sources(case) & has_source.take(generator_island)
     # In an island whose sources are all at a reactive limit, they regulate again.
     regulator_count = np.bincount(generator_island, is_source & (case.reactive_limit == 0), network.island_count)
     case.reactive_limit[regulator_count.take(generator_island) == 0] = 0
@@ -202,7 +206,7 @@ def _solve_ac(case: Case) -> _Voltages:
 
     rows = np.flatnonzero(is_regulating)
     node, regulator_island = generator_node.take(rows), generator_island.take(rows)
-    capacity_mw = np.clip(_get_balancing_capacities(case), 1e-3, 1e5)
+    capacity_mw = np.clip(get_balancing_capacities(case), 1e-3, 1e5)
     # Where only condensers and compensators regulate, the units at a reactive limit balance P.
     has_supplier = np.bincount(generator_island, is_regulating & case.can_supply_island, network.island_count) > 0
     balancing = np.flatnonzero(is_regulating | (is_source & ~has_supplier.take(generator_island)))
@@ -333,7 +337,7 @@ def shed_load(case: Case, is_shed: BoolArray, fraction: FloatArray | float) -> f
     return shed_mw
 
 
-def _find_sources(case: Case) -> BoolArray:
+def find_sources(case: Case) -> BoolArray:
     """Return the generators that regulate voltage, including those now at a reactive limit."""
     return case.generators.is_in_service & ~np.isnan(case.generators.voltage_setpoint_pu)
 
@@ -342,11 +346,11 @@ def _find_islands(case: Case) -> BoolArray:
     """Update the network's islands, and return whether each has a generator that can supply it."""
     network = case.network
     network.set_topology(case.is_closed)
-    is_supplier = _find_sources(case) & case.can_supply_island
+    is_supplier = find_sources(case) & case.can_supply_island
     return np.bincount(network.bus_island[case.generators.bus_index], is_supplier, network.island_count) > 0
 
 
-def _get_balancing_capacities(case: Case) -> FloatArray:
+def get_balancing_capacities(case: Case) -> FloatArray:
     """Return the weights by which generators share an imbalance. A DC line keeps its power.
 
     An external grid holds the frequency, so the other generators of its island keep their output too.
@@ -416,21 +420,13 @@ def _rebalance_islands(case: Case, previous: Solution, relief: Relief) -> None:
     is_running = generators.is_in_service & has_source.take(generator_island)
     lowest_mw = np.bincount(generator_island, generators.min_p_mw * is_running, island_count)
     # Units go below their minimum output, down to 0, only in an island that has no other way to balance.
-    is_terminal, capacity_mw = generators.dc_line_number > 0, _get_balancing_capacities(case)
+    is_terminal, capacity_mw = generators.dc_line_number > 0, get_balancing_capacities(case)
     is_released = (lowest_mw > demand_mw)[generator_island] & ~is_terminal
     minimum_mw = np.where(is_released, np.minimum(generators.min_p_mw, 0), generators.min_p_mw)
     initial_mw = generators.p_mw.copy()
-    for _ in range(20):
-        deficit_mw = demand_mw - np.bincount(generator_island, generators.p_mw * is_running, island_count)
-        is_raising = deficit_mw[generator_island] > 0
-        has_room = np.where(is_raising, generators.p_mw < generators.max_p_mw, generators.p_mw > minimum_mw)
-        weight = capacity_mw * (is_running & has_room)
-        island_weight = np.bincount(generator_island, weight, island_count)
-        change_mw = weight * (deficit_mw / np.maximum(island_weight, 1e-12))[generator_island]
-        if np.abs(change_mw).max(initial=0) < 1e-6:
-            break
-        generators.p_mw[:] = np.clip(generators.p_mw + change_mw, minimum_mw, generators.max_p_mw)
-    deficit_mw = demand_mw - np.bincount(generator_island, generators.p_mw * is_running, island_count)
+    deficit_mw = dispatch_units(
+        generator_island, is_running, capacity_mw, minimum_mw, generators.max_p_mw, demand_mw, generators.p_mw
+    )
     deficit_mw *= np.bincount(generator_island, is_running, island_count) > 0
     below_minimum_mw = np.maximum(np.minimum(initial_mw, generators.min_p_mw) - generators.p_mw, 0)
     relief.curtailed_mw += float(below_minimum_mw[is_running].sum())
@@ -468,49 +464,43 @@ def _shed_consuming_units(case: Case, deficit_mw: FloatArray, relief: Relief) ->
     return np.asarray(shed_mw)
 
 
-def _limit_reactive(case: Case, voltages: _Voltages) -> bool:
-    """Fix generators at a reactive limit that they passed, and release those whose voltage has passed its setpoint.
-
-    Return whether any changed. Each island keeps one regulator.
-    """
-    generators, limit = case.generators, case.reactive_limit
-    limited_mvar = np.clip(voltages.generator_q_mvar, generators.min_q_mvar, generators.max_q_mvar)
-    excess_mvar = voltages.generator_q_mvar - limited_mvar
-    island, voltage_pu = case.network.bus_island[generators.bus_index], np.abs(case.voltage_pu[generators.bus_index])
-    is_source = _find_sources(case) & ~voltages.nodes.is_diverged[island]
-    tolerance_pu = RELEASE_TOLERANCE_PU * np.exp2(math.log2(RELEASE_BACKOFF) * case.release_count.astype(float))
-    is_released = is_source & (limit * (voltage_pu - generators.voltage_setpoint_pu) > tolerance_pu)
-    case.release_count += is_released
-    is_regulating = is_source & (limit == 0)
-    is_released |= is_source & _find_relieved_generators(case, voltages.generator_q_mvar, is_regulating)
-    is_limited = is_regulating & (np.abs(excess_mvar) > compute_reactive_tolerances(case))
-    keeps_regulator = np.bincount(island, is_released | (is_regulating & ~is_limited)) > 0
-    for index in set(island[is_limited & ~keeps_regulator[island]].tolist()):
-        is_limited[np.argmax(np.where(is_limited & (island == index), generators.max_p_mw, -np.inf))] = False
-    generators.q_mvar[is_limited] = limited_mvar[is_limited]
-    limit[is_limited], limit[is_released] = np.sign(excess_mvar[is_limited]), 0
-    return bool((is_limited | is_released).any())
-
-
-def _find_relieved_generators(case: Case, q_mvar: FloatArray, is_regulating: BoolArray) -> BoolArray:
-    """Return those at a limit whose share is within it again, at a node whose voltage another generator holds."""
-    structure = case.network.structure
-    node = _find_first_units(structure.bus_node.take(case.generators.bus_index), len(structure.node_bus))
-    (midpoint_mvar, range_mvar), regulator_count = (
-        compute_reactive_ranges(case.generators),
-        np.bincount(node, is_regulating)[node],
+def create_reactive_limits(case: Case) -> ReactiveLimits:
+    generators, structure = case.generators, case.network.structure
+    midpoint_mvar, range_mvar = compute_reactive_ranges(generators)
+    return ReactiveLimits(
+        _find_first_units(structure.bus_node.take(generators.bus_index), len(structure.node_bus)),
+        case.network.bus_island.take(generators.bus_index),
+        generators.min_q_mvar,
+        generators.max_q_mvar,
+        midpoint_mvar + case.reactive_bias_mvar,
+        range_mvar,
+        compute_reactive_tolerances(case),
+        generators.voltage_setpoint_pu,
+        case.tolerance_scale * RELEASE_TOLERANCE_PU,
+        generators.max_p_mw,
     )
-    fraction = (q_mvar - midpoint_mvar - case.reactive_bias_mvar) / range_mvar
-    node_fraction = np.bincount(node, fraction * is_regulating)[node] / np.maximum(regulator_count, 1)
-    reserve_mvar = case.reactive_limit * (fraction - node_fraction) * range_mvar
-    return np.asarray((regulator_count > 0) & (reserve_mvar > compute_reactive_tolerances(case)))
+
+
+def _limit_reactive(case: Case, voltages: _Voltages) -> bool:
+    """Return whether any generator reached or left a reactive limit."""
+    limits, generators = create_reactive_limits(case), case.generators
+    return switch_reactive_limits(
+        limits,
+        case.network.island_count,
+        find_sources(case) & ~voltages.nodes.is_diverged.take(limits.island),
+        voltages.generator_q_mvar,
+        np.abs(case.voltage_pu.take(generators.bus_index)),
+        case.reactive_limit,
+        case.release_count,
+        generators.q_mvar,
+    )
 
 
 def _relieve_reactive(case: Case, voltages: _Voltages, relief: Relief) -> bool:
     """Shed load in each island whose last regulator exceeds its upper reactive limit. Return whether any was shed."""
     generators, island, island_count = case.generators, case.network.bus_island, case.network.island_count
     generator_island = island[generators.bus_index]
-    is_source = _find_sources(case) & voltages.is_solved[generator_island]
+    is_source = find_sources(case) & voltages.is_solved[generator_island]
     output_mvar = np.bincount(generator_island, voltages.generator_q_mvar * is_source, island_count)
     limit_mvar = np.bincount(generator_island, np.where(is_source, generators.max_q_mvar, 0), island_count)
     if not (output_mvar > limit_mvar).any():
@@ -573,7 +563,7 @@ def _compute_dc_balancing(case: Case) -> tuple[FloatArray, FloatArray]:
     generation_mw = np.bincount(bus, generators.p_mw * generators.is_in_service, bus_count)
     injection_mw = generation_mw - _compute_withdrawals(case).real
     injection_mw -= case.grid.buses.shunt_conductance_pu * case.grid.base_mva
-    weight = np.maximum(_get_balancing_capacities(case), 1e-3) * _find_sources(case)
+    weight = np.maximum(get_balancing_capacities(case), 1e-3) * find_sources(case)
     island_weight = np.maximum(np.bincount(island[bus], weight, case.network.island_count), 1e-12)
     change_mw = -weight * (np.bincount(island, injection_mw) / island_weight)[island[bus]]
     return injection_mw, np.bincount(bus, change_mw, bus_count).astype(np.float64, copy=False)

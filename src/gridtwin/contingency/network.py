@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from functools import lru_cache
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import DTypeLike, NDArray
 
 from gridtwin.arrays import BoolArray, ByteArray, ComplexArray, FloatArray, IndexArray
 from gridtwin.contingency import factorization, islands, newton
@@ -102,7 +102,7 @@ class Network:
         self._is_coupler = grid.branches.kind == BranchKind.COUPLER
         self._is_closed = is_closed.copy()
         self._admittance = np.ascontiguousarray(self._compute_admittance(grid.branches, is_closed))
-        self._bus_graph = _analyze_buses(len(grid.buses), self.ends.tobytes())[1]
+        self.bus_graph = _analyze_buses(len(grid.buses), self.ends.tobytes())[1]
         # Rounding errors in the mismatch and in the factor grow with the largest admittance.
         largest_pu = np.abs(self._admittance).max(initial=0)
         self._tolerance_pu = max(TOLERANCE_PU, 1e-14 * largest_pu)
@@ -148,23 +148,26 @@ class Network:
         if len(opened_rows) != 1:
             self.bus_island = islands.label_islands(len(self._grid.buses), self.ends, self.is_conducting)
             self.island_count = int(self.bus_island.max()) + 1
-        elif len(buses := islands.find_separated_buses(self._bus_graph, self.is_conducting, int(opened_rows[0]))):
+        elif len(buses := islands.find_separated_buses(self.bus_graph, self.is_conducting, int(opened_rows[0]))):
             self.bus_island = self.bus_island.copy()
             self.bus_island[buses] = self.island_count
             self.island_count += 1
 
     def _reset_structure(self) -> None:
         self.structure = _create_structure(self._grid, self.ends, self.is_conducting & self._is_coupler)
-        node_count, graph = len(self.structure.node_bus), self.structure.graph
-        rows = newton.AdmittanceRows(np.empty(node_count, complex), np.empty(len(graph.neighbours), complex))
-        nodes, points = np.arange(node_count, dtype=np.uint32), np.full((len(self._admittance), 2), np.nan, complex)
-        newton.assemble_rows(graph, self._admittance, nodes, rows)
-        factor = factorization.create_factor(pattern := self.structure.pattern, self._block_dtype)
-        load_slope = np.zeros(node_count, complex)
-        self._jacobian = newton.Jacobian(graph, pattern, nodes, self._admittance, rows, points, load_slope, factor)
+        self._jacobian, node_count = self.create_jacobian(self._block_dtype), len(self.structure.node_bus)
         self._flags = self._solved_flags = np.full(node_count, 255, np.uint8)
         self._references, self._response = np.zeros(0, np.int32), np.zeros((node_count, 2))
         self._response_gain = 0.0
+
+    def create_jacobian(self, block_dtype: DTypeLike) -> newton.Jacobian:
+        """Return one for the present topology, in which every branch and column has yet to be renewed."""
+        node_count, graph, pattern = len(self.structure.node_bus), self.structure.graph, self.structure.pattern
+        rows = newton.AdmittanceRows(np.empty(node_count, complex), np.empty(len(graph.neighbours), complex))
+        nodes, points = np.arange(node_count, dtype=np.uint32), np.full((len(self._admittance), 2), np.nan, complex)
+        newton.assemble_rows(graph, self._admittance, nodes, rows)
+        load_slope, factor = np.zeros(node_count, complex), factorization.create_factor(pattern, block_dtype)
+        return newton.Jacobian(graph, pattern, nodes, self._admittance, rows, points, load_slope, factor)
 
     def solve_nodes(
         self,
@@ -319,7 +322,7 @@ class Network:
         jacobian.factor.error[flags != self._flags], self._flags = np.inf, flags
         newton.renew_branches(jacobian.graph, voltage, tolerance, jacobian.points, jacobian.factor.error)
         pivot_tolerance_pu = PIVOT_TOLERANCE_PU * tolerance / RENEWAL_TOLERANCE * (self.mode == "ac")
-        newton.renew_columns(jacobian, voltage, flags, pivot_tolerance_pu)
+        newton.renew_columns(jacobian, voltage, flags, pivot_tolerance_pu, newton.REGULATION_PU)
 
     def _solve_factorized(self, vector: FloatArray) -> None:
         jacobian = self._jacobian

@@ -5,7 +5,7 @@ from typing import Any
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, ComplexArray, IndexArray
+from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
 from gridtwin.contingency.cascade import (
     MAX_STEP_COUNT,
     BaseCase,
@@ -71,16 +71,22 @@ def describe_outcome(result: wire.WhatIfResult, system: System, state: State, ba
         result.warnings.append(f"The cascade was stopped after {MAX_STEP_COUNT} steps; the loss is a lower bound.")
 
 
+def compute_lost_outputs(base: BaseCase, outcome: Outcome) -> FloatArray:
+    """Return the output that each generator loses because it trips, is de-energized or is separated, in MW."""
+    generators, is_energized = base.case.generators, outcome.solution.is_energized[base.case.generators.bus_index]
+    lost_mw = generators.p_mw - np.maximum(np.nan_to_num(outcome.output_mw), 0) * is_energized
+    is_lost = find_lost_units(base, outcome) & generators.is_in_service & (generators.id >= 0)
+    return np.where(is_lost & (lost_mw > MIN_FLOW_CHANGE_PU * base.case.grid.base_mva), lost_mw, 0.0)
+
+
 def _describe_lost_generation(result: wire.WhatIfResult, base: BaseCase, outcome: Outcome) -> None:
     generators, is_energized = base.case.generators, outcome.solution.is_energized[base.case.generators.bus_index]
-    final_mw = np.maximum(np.nan_to_num(outcome.output_mw), 0) * is_energized
-    is_reduced = generators.p_mw - final_mw > MIN_FLOW_CHANGE_PU * base.case.grid.base_mva
-    rows = np.flatnonzero(find_lost_units(base, outcome) & is_reduced & generators.is_in_service & (generators.id >= 0))
-    rows = rows[np.argsort((final_mw - generators.p_mw)[rows], kind="stable")]
+    lost_mw = compute_lost_outputs(base, outcome)
+    final_mw, rows = generators.p_mw - lost_mw, np.argsort(-lost_mw, kind="stable")[: np.count_nonzero(lost_mw)]
     cause = np.select([~is_energized, np.isnan(outcome.output_mw)], ["de_energized", "tripped"], "separated")
     columns = generators.id[rows], cause[rows], generators.p_mw[rows].round(3), final_mw[rows].round(3)
     result.lost_generators = list(map(wire.LostGenerator, *(column.tolist() for column in columns)))
-    result.lost_generation_mw = round(float((generators.p_mw - final_mw)[rows].sum()), 3)
+    result.lost_generation_mw = round(float(lost_mw.sum()), 3)
 
 
 def _describe_flows(result: wire.WhatIfResult, state: State, base: BaseCase, outcome: Outcome) -> None:

@@ -50,6 +50,10 @@ def _find_stopped_units(base: BaseCase, outcome: Outcome) -> BoolArray:
     return np.asarray(np.isnan(outcome.output_mw) | ~outcome.solution.is_energized[base.case.generators.bus_index])
 
 
+def find_assumed_outputs(base: BaseCase, assumed: Assumptions) -> BoolArray:
+    return np.asarray(np.ptp(assumed.output_range_mw, axis=0) > MIN_FLOW_CHANGE_PU * base.case.grid.base_mva)
+
+
 def find_relevant_inputs(base: BaseCase, outcome: Outcome, assumed: Assumptions, is_target: BoolArray) -> Relevance:
     """`is_target` marks the buses that the actions touch."""
     case, solution, bus = base.case, outcome.solution, base.case.generators.bus_index
@@ -60,7 +64,6 @@ def find_relevant_inputs(base: BaseCase, outcome: Outcome, assumed: Assumptions,
     is_stopped, island = _find_stopped_units(base, outcome), solution.island_index[bus]
     is_supplier = case.can_supply_island & ~is_stopped & np.isin(island, solution.island_index[is_near])
     is_only_source = is_supplier & ~np.isin(island, island[is_supplier & ~is_unknown])
-    is_output_assumed = np.ptp(assumed.output_range_mw, axis=0) > MIN_FLOW_CHANGE_PU * case.grid.base_mva
     return Relevance(
         is_near,
         is_supplied,
@@ -70,5 +73,5 @@ def find_relevant_inputs(base: BaseCase, outcome: Outcome, assumed: Assumptions,
         is_unit=(is_unknown & is_near[bus]) | is_only_source,
         is_only_source=is_only_source,
         is_stopped=is_stopped,
-        is_output=is_output_assumed & find_lost_units(base, outcome),
+        is_output=find_assumed_outputs(base, assumed) & find_lost_units(base, outcome),
     )

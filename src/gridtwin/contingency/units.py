@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
+from gridtwin.contingency.generator_rules import divide_totals
 from gridtwin.model.grid import Buses, CapabilityCurves, Generators
 
 EXTERNAL_GRID_CAPACITY_MW = 1e5
@@ -120,9 +121,8 @@ def share_reactive_power(
     The other arrays have one item for each of `rows`.
     """
     midpoint_mvar, range_mvar = (column[rows] for column in compute_reactive_ranges(generators))
-    start_mvar = midpoint_mvar + bias_mvar
-    deviation_mvar = total_mvar - np.bincount(group, start_mvar)[group]
-    return np.asarray(start_mvar + deviation_mvar * range_mvar / np.bincount(group, range_mvar)[group])
+    is_sharing = np.ones(len(group), np.bool_)
+    return divide_totals(group.astype(np.int64), is_sharing, midpoint_mvar + bias_mvar, range_mvar, total_mvar)
 
 
 def compute_reactive_biases(generators: Generators, bus_node: IndexArray, is_q_assumed: BoolArray) -> FloatArray:

@@ -1,5 +1,6 @@
 """The limit violations of a version, and those that a cascade adds."""
 
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
@@ -21,7 +22,35 @@ from gridtwin.model.system import System
 from gridtwin.protocol import what_if as wire
 
 WORSENING_FRACTION = 0.005
+VOLTAGE_RESOLUTION_PU = 1e-6
+"""A setpoint that equals a limit does not violate it by a rounding error."""
 LABEL_NAMES: dict[int, Any] = {label.value: label.name.lower() for label in Label}
+
+
+@dataclass(frozen=True)
+class Thresholds:
+    """Beyond these, a violation is new or worse than in the base case."""
+
+    loading_percent: FloatArray
+    low_pu: FloatArray
+    high_pu: FloatArray
+    min_pu: FloatArray
+    """With the next: the voltage limits themselves."""
+    max_pu: FloatArray
+
+
+def compute_thresholds(base: BaseCase) -> Thresholds:
+    buses, voltage_pu = base.case.grid.buses, base.solution.magnitude_pu
+    loading_percent, growth = compute_loadings(base, base.solution, base.flow_mva), 1 + WORSENING_FRACTION
+    low_pu = np.nan_to_num(buses.min_voltage_pu, nan=0.0) - VOLTAGE_RESOLUTION_PU
+    high_pu = np.nan_to_num(buses.max_voltage_pu, nan=np.inf) + VOLTAGE_RESOLUTION_PU
+    return Thresholds(
+        np.where(loading_percent > 100, growth * loading_percent, 100.0),
+        np.where(voltage_pu < low_pu, (1 - WORSENING_FRACTION) * voltage_pu, low_pu),
+        np.where(voltage_pu > high_pu, growth * voltage_pu, high_pu),
+        low_pu,
+        high_pu,
+    )
 
 
 def _list_violations(
@@ -36,7 +65,7 @@ def _list_violations(
     ]
     violations = []
     for kind, ids, value, excess in kinds:
-        rows = np.flatnonzero(excess > 0)
+        rows = np.flatnonzero(excess > (0 if kind == "overload" else VOLTAGE_RESOLUTION_PU))
         rows = rows[np.argsort(-excess[rows], kind="stable")]
         labels: list[Any] = ["simulated"] * len(rows)
         if published is not None:
@@ -58,19 +87,19 @@ def compute_loadings(base: BaseCase, solution: Solution, flow_mva: ComplexArray)
     return np.asarray(100 * compute_rated_flows(branches, np.abs(flow_mva), end_voltage_pu) / branches.rating_mva)
 
 
+def list_simulated_violations(base: BaseCase, solution: Solution, flow_mva: ComplexArray) -> list[wire.LimitViolation]:
+    voltage_pu = solution.magnitude_pu * (1 if base.case.network.mode == "ac" else np.nan)
+    return _list_violations(base.case.grid, compute_loadings(base, solution, flow_mva), voltage_pu, None)
+
+
 def list_new_violations(
     base: BaseCase, outcome: Outcome, earlier_values: dict[tuple[str, int], float] | None = None
 ) -> list[wire.LimitViolation]:
     """List those that are not in `earlier_values`, by default the base case's, or that became worse."""
-
-    def list_simulated(solution: Solution, flow_mva: ComplexArray) -> list[wire.LimitViolation]:
-        voltage_pu = solution.magnitude_pu * (1 if base.case.network.mode == "ac" else np.nan)
-        return _list_violations(base.case.grid, compute_loadings(base, solution, flow_mva), voltage_pu, None)
-
     if earlier_values is None:
-        earlier = list_simulated(base.solution, base.flow_mva)
+        earlier = list_simulated_violations(base, base.solution, base.flow_mva)
         earlier_values = {(item.kind, item.element_id): item.value for item in earlier}
-    final = list_simulated(outcome.solution, base.compute_final_flows(outcome))
+    final = list_simulated_violations(base, outcome.solution, base.compute_final_flows(outcome))
     return [item for item in final if _is_worse(item, earlier_values.get((item.kind, item.element_id)))]
 
 

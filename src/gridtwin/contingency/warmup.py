@@ -8,6 +8,7 @@ from gridtwin.contingency.case import Case
 from gridtwin.contingency.hints import Hints
 from gridtwin.contingency.network import Network
 from gridtwin.contingency.newton import undo_divergence
+from gridtwin.contingency.security.analysis import SecurityAnalysis
 from gridtwin.model.grid import Branches, Buses, Generators, Grid, Substations
 from gridtwin.model.tables import create_filled_table
 
@@ -32,4 +33,6 @@ def warm_up_kernels() -> None:
         base, hints = solve_base_case(case, np.zeros((2, 1), np.complex128)), Hints()
         for hints.is_frozen in (False, True):
             next(run_cascade(base, Outage(end_positions={(0, 0): False}), hints))
+        if network.mode == "ac":
+            SecurityAnalysis(base, is_closed[:, 0], is_closed[0]).analyze_outages([0])
     undo_divergence(np.zeros(2, np.int32), np.ones(1, np.bool_), start, np.zeros((2, 2)), start, np.zeros(2))

@@ -10,6 +10,7 @@ MAX_ACTION_COUNT = 500
 
 Mode = Literal["ac", "dc"]
 JobStatus = Literal["queued", "running", "done", "failed", "cancelled"]
+ElementId = Annotated[int, msgspec.Meta(ge=-(2**63), le=2**63 - 1)] | Annotated[str, msgspec.Meta(max_length=256)]
 Cause = Literal["actions", "overload", "under_voltage"]
 
 
@@ -17,7 +18,7 @@ class Action(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """`id` is a breaker's, branch's or generator's ID, or a substation's name or row number."""
 
     type: Literal["open_breaker", "close_breaker", "lose_branch", "lose_generator", "lose_substation"]
-    id: Annotated[int, msgspec.Meta(ge=-(2**63), le=2**63 - 1)] | Annotated[str, msgspec.Meta(max_length=256)]
+    id: ElementId
 
 
 class WhatIfRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -1,0 +1,1 @@
+"""N-1 security analysis: the state after each single outage, without the cascade that may follow."""

@@ -1,0 +1,174 @@
+"""The base case of an N-1 analysis: a version's state, or a model's own power flow."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from gridtwin.arrays import BoolArray, IndexArray
+from gridtwin.contingency.actions import ActionResolver
+from gridtwin.contingency.cascade import BaseCase, solve_base_case
+from gridtwin.contingency.case import Case, build_case, get_published_flows
+from gridtwin.contingency.equilibrium import Relief, expand_neighbourhood, find_equilibrium, solve_case
+from gridtwin.contingency.outcome_report import MAX_NAMED_COUNT
+from gridtwin.contingency.relevance import find_assumed_outputs
+from gridtwin.contingency.security.analysis import SecurityAnalysis, list_outages
+from gridtwin.contingency.setpoints import restore_limited_setpoints
+from gridtwin.contingency.study import hash_state
+from gridtwin.contingency.violations import list_existing_violations, list_simulated_violations
+from gridtwin.contingency.voltage_response import LoadComposition, PassiveCompensators, has_voltage_response
+from gridtwin.errors import InvalidInputError
+from gridtwin.model.assembly import assemble_system
+from gridtwin.model.grid import UNLIMITED_MW, Grid
+from gridtwin.model.power_flow import solve_power_flow
+from gridtwin.model.sensors import Sensors
+from gridtwin.model.state import SETTING_DTYPE, Label, SettingKind, State, create_unknown_state
+from gridtwin.model.system import System
+from gridtwin.model.tables import select_rows
+from gridtwin.model.times import format_time
+from gridtwin.protocol.contingencies import BaseCaseSummary, OutageId
+
+LOAD_ITERATION_COUNT = 4
+"""For a model's power flow with loads that follow the voltage."""
+TOLERANCE_SCALE = 0.1
+"""For `Case`. A what-if's tolerances move voltages by up to 0.002 pu, which decides a marginal violation."""
+
+
+@dataclass(frozen=True)
+class PreparedAnalysis:
+    analysis: SecurityAnalysis
+    outages: IndexArray
+    """Outage numbers, in the order of the work."""
+    summary: BaseCaseSummary
+
+
+def resolve_outages(system: System, outages: Sequence[OutageId]) -> IndexArray:
+    """Return the outage numbers, without repetitions."""
+    resolved = ActionResolver(system).resolve_actions([outage.create_action() for outage in outages])
+    generators = [len(system.grid.branches) + index for index in resolved.generator_indices]
+    return np.unique([branch for branch, _ in resolved.end_positions] + generators).astype(np.int32)
+
+
+def _remove_reactive_limits(case: Case) -> None:
+    case.generators.min_q_mvar[:], case.generators.max_q_mvar[:] = -UNLIMITED_MW, UNLIMITED_MW
+    case.grid = replace(case.grid, capability_curves=select_rows(case.grid.capability_curves, np.zeros(0, np.int32)))
+
+
+def prepare_version(
+    system: System,
+    state: State,
+    version: int,
+    as_of_us: int,
+    outages: Sequence[OutageId] | None = None,
+    has_reactive_limits: bool = True,
+) -> PreparedAnalysis:
+    case, assumed = build_case(system, state, "ac")
+    if not has_reactive_limits:
+        _remove_reactive_limits(case)
+    base = solve_base_case(case, get_published_flows(state))
+    restore_limited_setpoints(base, state, assumed.model_setpoint_pu)
+    case.tolerance_scale = TOLERANCE_SCALE
+    is_injection_assumed = assumed.is_injection_assumed & base.solution.is_energized
+    is_assumed = is_injection_assumed | (state.energized["label"] == Label.UNKNOWN)
+    is_assumed[case.network.ends[:, assumed.is_end_assumed.any(axis=0)]] = True
+    is_unit_assumed = find_assumed_outputs(base, assumed)
+    is_unit_assumed[: len(assumed.units.is_known)] |= ~assumed.units.is_known
+    analysis = SecurityAnalysis(base, expand_neighbourhood(case, is_assumed, 1), is_unit_assumed)
+    numbers = list_outages(base) if outages is None else resolve_outages(system, outages)
+    summary = BaseCaseSummary(
+        version=version, as_of=format_time(as_of_us), base_state_sha256=hash_state(state), outage_count=len(numbers)
+    )
+    if not (state.buses["label"][:, 0] != Label.UNKNOWN).any():
+        summary.cannot_answer, summary.outage_count = "The version has no voltage.", 0
+        return PreparedAnalysis(analysis, numbers[:0], summary)
+    summary.existing_violations = list_existing_violations(system, state, base)[0]
+    counts = {
+        "branch ends are in their last reported position, or else the model's": assumed.is_end_assumed.sum(),
+        "injections follow the model's schedule": is_injection_assumed.sum(),
+        "generators have an assumed status or output": is_unit_assumed.sum(),
+        "taps, shunts or other settings are as last reported, or else the model's": len(assumed.settings),
+    }
+    summary.assumptions = [f"{count} {text}." for text, count in counts.items() if count]
+    is_dead = (state.energized["label"] != Label.UNKNOWN) & (state.energized["value"] == 0)
+    _warn_of_unchecked_buses(summary, base, is_dead)
+    return PreparedAnalysis(analysis, numbers, summary)
+
+
+def _warn_of_unchecked_buses(summary: BaseCaseSummary, base: BaseCase, is_dead: BoolArray) -> None:
+    causes = {
+        "have no solution in the base case": np.isnan(base.solution.magnitude_pu),
+        "may be energized, but have no source in the base case": ~base.solution.is_energized & ~is_dead,
+    }
+    for cause, is_unchecked in causes.items():
+        if ids := base.case.grid.buses.id[is_unchecked].tolist():
+            summary.warnings.append(
+                f"{len(ids)} buses, such as {ids[:MAX_NAMED_COUNT]}, {cause}. They are not checked."
+            )
+            summary.has_unchecked_buses = True
+
+
+def create_model_state(grid: Grid) -> tuple[System, State]:
+    """Return the model without sensors, and its power flow without reactive limits as a state that knows everything."""
+    texts, rows, codes = np.zeros(0, "S1"), np.zeros(0, np.int32), np.zeros(0, np.uint8)
+    sensors = Sensors(texts, rows, codes, rows, codes, np.zeros(0), np.zeros(0, np.bool_), texts)
+    system = assemble_system(grid, sensors, np.zeros(len(grid.buses), np.int32), np.zeros((0, 2), np.int32))
+    grid, flow = system.grid, solve_power_flow(system.grid)
+    for _ in range(LOAD_ITERATION_COUNT * has_voltage_response(grid)):
+        magnitude_pu = np.where(flow.is_energized, np.abs(flow.voltage_pu), np.nan)
+        load_mva = LoadComposition(grid, magnitude_pu).scheduled_mva
+        load_mva += PassiveCompensators(grid).compute_withdrawals(magnitude_pu)
+        flow = solve_power_flow(
+            grid, load_p_mw=load_mva.real, load_q_mvar=load_mva.imag, initial_voltage=flow.voltage_pu
+        )
+    if not (np.abs(flow.voltage_pu) > 0).any():
+        raise InvalidInputError("the model has no source, or its power flow does not converge")
+    state = create_unknown_state(len(grid.buses), len(grid.branches), 0)
+    voltage, injection, (first, second) = flow.voltage_pu, flow.injection_mva, (flow.from_power_mva, flow.to_power_mva)
+    state.buses["value"] = np.column_stack([abs(voltage), np.angle(voltage, deg=True), injection.real, injection.imag])
+    state.branches["value"][:, :4] = np.column_stack([first.real, first.imag, second.real, second.imag])
+    for table in (state.buses, state.branches):
+        table["label"] = np.where(np.isnan(table["value"]), Label.UNKNOWN, Label.INFERRED)
+        table["sigma"] = 0 * table["value"]
+    state.energized["value"], state.energized["label"] = flow.is_energized, Label.INFERRED
+    statuses = np.zeros(len(grid.generators), SETTING_DTYPE)
+    statuses["kind"], statuses["label"] = SettingKind.GENERATOR_STATUS, Label.INFERRED
+    statuses["element_index"], statuses["value"] = np.arange(len(statuses)), grid.generators.is_in_service
+    return system, replace(state, settings=statuses)
+
+
+def prepare_model(
+    grid: Grid, outages: Sequence[OutageId] | None = None, has_reactive_limits: bool = True
+) -> PreparedAnalysis:
+    """The base case keeps the reactive limits too, unless that takes load shedding."""
+    system, state = create_model_state(grid)
+    (case, assumed), warnings = build_case(system, state, "ac"), []
+    case.generators.voltage_setpoint_pu[:] = assumed.model_setpoint_pu
+    case.tolerance_scale = TOLERANCE_SCALE
+    if has_reactive_limits:
+        limited, relief = case.copy(), Relief()
+        solution = solve_case(limited)
+        # The slack may be beyond its limits in the model's power flow.
+        np.maximum(limited.generators.max_p_mw, limited.generators.p_mw, out=limited.generators.max_p_mw)
+        np.minimum(limited.generators.min_p_mw, limited.generators.p_mw, out=limited.generators.min_p_mw)
+        solution = find_equilibrium(limited, solution, relief, case.voltage_pu, allow_cold_start=False)
+        if relief.has_collapsed or any(relief.shed_mw.values()):
+            warnings.append("The power flow has no solution within the reactive limits, so they include its outputs.")
+        else:
+            case = limited
+    else:
+        _remove_reactive_limits(case)
+    base = solve_base_case(case, np.full(case.is_closed.shape, complex(np.nan, np.nan)))
+    base = replace(base, published_mva=get_published_flows(state))
+    analysis = SecurityAnalysis(base, np.zeros(len(grid.buses), np.bool_), np.zeros(len(case.generators), np.bool_))
+    numbers = list_outages(base) if outages is None else resolve_outages(system, outages)
+    summary = BaseCaseSummary(
+        version=1,
+        as_of=None,
+        base_state_sha256=hash_state(state),
+        outage_count=len(numbers),
+        existing_violations=list_simulated_violations(base, base.solution, base.flow_mva),
+        assumptions=["The base case is the model's power flow."],
+        warnings=warnings,
+    )
+    _warn_of_unchecked_buses(summary, base, state.energized["value"] == 0)
+    return PreparedAnalysis(analysis, numbers, summary)

@@ -1,0 +1,132 @@
+"""N-1 requests and results, as the API and `gridtwin contingencies` spell them."""
+
+import hashlib
+from typing import Annotated, Literal
+
+import msgspec
+
+from gridtwin.protocol.what_if import Action, ElementId, LimitViolation
+
+MAX_LISTED_OUTAGE_COUNT = 10_000
+
+ElementKind = Literal["branch", "generator"]
+Finding = Literal["no_solution", "limit", "normal_rating", "lost_load"]
+FINDINGS: tuple[Finding, ...] = ("no_solution", "limit", "normal_rating", "lost_load")
+"""The worst first."""
+
+
+class OutageId(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    kind: ElementKind
+    id: ElementId
+
+    def create_action(self) -> Action:
+        return Action("lose_branch" if self.kind == "branch" else "lose_generator", self.id)
+
+
+class ContingencyRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    version: int | None = None
+    """By default the latest."""
+    outages: Annotated[list[OutageId], msgspec.Meta(min_length=1, max_length=MAX_LISTED_OUTAGE_COUNT)] | None = None
+    """By default every branch and generator in service."""
+
+    def compute_id(self) -> str:
+        return hashlib.sha256(msgspec.json.encode(self)).hexdigest()[:32]
+
+
+class OutageViolation(msgspec.Struct, gc=False):
+    kind: Literal["overload", "under_voltage", "over_voltage"]
+    element_id: int
+    value: float
+    """Percent of the normal rating, or per unit of voltage."""
+    limit: float
+    """In the same unit. For an overload it is the emergency rating, or 100 without one."""
+    base_value: float
+    """Before the outage."""
+
+
+class Contingency(msgspec.Struct, gc=False):
+    """The simulated steady state after one outage, before any relay acts."""
+
+    kind: ElementKind
+    id: int
+    outcome: Literal["secure", "violation", "no_solution"]
+    """`secure` only if no load is lost and no limit is exceeded, not even one that the base case exceeds."""
+    max_loading_percent: float | None
+    """Of the whole grid, like the next two. None without a solution; this one also without ratings."""
+    min_voltage_pu: float | None
+    max_voltage_pu: float | None
+    lost_load_mw: float
+    """Without a solution: with the load whose shedding gives one."""
+    lost_generation_mw: float
+    finding: Finding | None
+    """The worst that this outage adds. `normal_rating` is an overload within the emergency rating."""
+    severity: float
+    """Orders rows with the same `finding`: MW of lost load, or else the percentage by which a limit is exceeded."""
+    violations: list[OutageViolation]
+    """Those that are new or worse than in the base case, the worst first."""
+    violation_count: int
+    """A cluster lists only the first 20."""
+    has_assumed_inputs: bool
+    """The outage or one of its violations lies within one branch of an input that the version does not know."""
+    is_new: bool = False
+    """In the continuous analysis: the last finished run had no finding for this outage, or a lesser one."""
+
+    def describe_finding(self) -> str:
+        parts = ["no power flow solution"] if self.outcome == "no_solution" else []
+        for item in self.violations[: not parts]:
+            text = f"branch {item.element_id} at {item.value:.1f}%"
+            parts.append(text if item.kind == "overload" else f"bus {item.element_id} at {item.value:.3f} pu")
+            parts += [f"{self.violation_count - 1} more violations"] * (self.violation_count > 1)
+        return ", ".join(parts + [f"{self.lost_load_mw:.1f} MW of load lost"] * (self.lost_load_mw > 0))
+
+    def get_rank(self) -> tuple[int, float, str, int]:
+        index = len(FINDINGS) if self.finding is None else FINDINGS.index(self.finding)
+        return index, -self.severity, self.kind, self.id
+
+
+class BaseCaseSummary(msgspec.Struct, kw_only=True):
+    version: int
+    as_of: str | None
+    """None for a model's power flow."""
+    base_state_sha256: str
+    outage_count: int
+    cannot_answer: str | None = None
+    existing_violations: list[LimitViolation] = []
+    assumptions: list[str] = []
+    warnings: list[str] = []
+    has_unchecked_buses: bool = False
+    """Some buses that may be energized have no voltage in the base case."""
+
+
+class ContingencyReport(BaseCaseSummary, kw_only=True):
+    label: Literal["simulated"] = "simulated"
+    verdict: Literal["secure", "insecure", "incomplete"]
+    """`secure` only if every outage has been solved, and each is secure."""
+    finished_count: int
+    outcome_counts: dict[str, int]
+    finding_counts: dict[str, int]
+    contingencies: list[Contingency]
+    """The worst first."""
+
+    @property
+    def is_finished(self) -> bool:
+        return self.finished_count == self.outage_count
+
+
+def create_report(summary: BaseCaseSummary, rows: list[Contingency]) -> ContingencyReport:
+    outcome_counts = dict.fromkeys(("secure", "violation", "no_solution"), 0)
+    finding_counts: dict[str, int] = dict.fromkeys(FINDINGS, 0)
+    for row in rows:
+        outcome_counts[row.outcome] += 1
+        if row.finding is not None:
+            finding_counts[row.finding] += 1
+    is_complete = len(rows) == summary.outage_count and not (summary.cannot_answer or summary.has_unchecked_buses)
+    is_insecure = outcome_counts["secure"] < len(rows)
+    return ContingencyReport(
+        **msgspec.structs.asdict(summary),
+        verdict="insecure" if is_insecure else "secure" if is_complete else "incomplete",
+        finished_count=len(rows),
+        outcome_counts=outcome_counts,
+        finding_counts=finding_counts,
+        contingencies=sorted(rows, key=Contingency.get_rank),
+    )
