@@ -13,6 +13,7 @@ from gridtwin.client.gateway_clock_verdicts import ClockStamp
 from gridtwin.client.gateway_delivery import Callbacks, Delivery
 from gridtwin.client.gateway_link import Link
 from gridtwin.client.spool import Spool
+from gridtwin.client.spool_metadata import MetadataWriter
 from gridtwin.client.spool_records import SpoolRecord
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.ingest.admission import MAX_PENDING_BYTES
@@ -369,8 +370,11 @@ def test_a_link_that_becomes_slow_but_is_not_full_carries_every_flush(monkeypatc
     clock = SimpleNamespace(monotonic=lambda: now_s)
     for module in ("gateway_channel", "gateway_delivery"):
         monkeypatch.setattr(f"gridtwin.client.{module}.time", clock)
-    callbacks = Callbacks(None, None, None, print, print, print, GatewayClock(get_system_time_us, 1.0, True))
-    delivery = Delivery(AddressBook([Address("127.0.0.1", 1)]), lambda _: None, None, callbacks)
+    callbacks = Callbacks(None, None, None, print, print, print)
+    judge = GatewayClock(get_system_time_us, 1.0, True).judges[0]
+    delivery = Delivery(
+        AddressBook([Address("127.0.0.1", 1)]), lambda _: None, None, callbacks, judge, MetadataWriter()
+    )
     live = delivery.live
     live.link.connection = SimpleNamespace(retry_time_s=0.0, transport=SimpleNamespace(write=len))
     for step in range(200):

@@ -34,7 +34,7 @@ async def test_a_resend_after_a_slew_judges_each_reading_by_its_own_time(shard, 
     gateway_machine.offset_s = -2
     async with shard.create_client(clock=gateway_machine, spool_directory=shard.spool_directory) as client:
         slow_us, gateway_machine.offset_s = gateway_machine(), 0
-        await wait_until(lambda: not client._clock.is_wrong)
+        await wait_until(lambda: not client._clock.judges[0].is_wrong)
         client.report("v", 2.0, good_us := gateway_machine() + 1000)
         await client.drain(TIMEOUT_S)
         await asyncio.sleep(5.1 if method == "report" else 1.1)

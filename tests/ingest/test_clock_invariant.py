@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 
 from gridtwin.client import gateway_clock
-from gridtwin.client.gateway_clock import GatewayClock
+from gridtwin.client.gateway_clock import ClockJudge, GatewayClock
 from gridtwin.client.gateway_clock_verdicts import MAX_DRIFT_RATE, MERGE_TOLERANCE_US
 from gridtwin.client.spool_records import SpoolRecord, decode_record, encode_record
 from gridtwin.ingest.clocks import ClockMonitor
@@ -79,21 +79,21 @@ class World:
             self.elapse(0.001)
 
     def restart(self, reboots):
-        boots = self.clock.boots
+        boots = self.clock.judges[0].boots
         if reboots:
             self.offset_us += self.monotonic_us - 10**6
             self.monotonic_us, self.boot_id, self.unbounded_values = 10**6, self.boot_id + 1, []
         self.true_us, self.monotonic_us = self.true_us + 1000, self.monotonic_us + 1000
         self.start_process()
-        self.clock.adopt_boots(boots)
+        self.clock.judges[0].adopt_boots(boots)
 
     def take_sample(self, uplink_s, downlink_s):
         requested_us = self.monotonic_us
         self.elapse(uplink_s)
         time_us = self.true_us
         self.elapse(downlink_s)
-        self.clock.record_cluster_time(time_us, requested_us)
-        if self.clock.boot.samples[-1].is_precise:
+        self.clock.judges[0].record_cluster_time(time_us, requested_us)
+        if self.clock.judges[0].boot.samples[-1].is_precise:
             self.unbounded_values = None
 
     def report(self, delay_s):
@@ -110,12 +110,12 @@ class World:
         messages = {}
         for record in self.records:
             batch, stamp = decode_record(record, self.boot_id)
-            if not (verdict := self.clock.judge_stamp(stamp)).is_undecided:
-                messages[record] = bytearray(self.clock.encode_batch(batch, 0, stamp, verdict))
+            if not (verdict := self.clock.judges[0].judge_stamp(stamp)).is_undecided:
+                messages[record] = bytearray(self.clock.judges[0].encode_batch(batch, 0, stamp, verdict))
         self.elapse(uplink_s)
         for record, message in messages.items() if loss != "batch" else ():
             if not await self.store_batch(message):
-                self.clock.suspend_extrapolation()
+                self.clock.judges[0].suspend_extrapolation()
             elif loss == "nothing":
                 self.records.remove(record)
 
@@ -188,11 +188,11 @@ async def keep_flags(*_):
     pass
 
 
-def adopt_boots_as_running(clock, boots):
-    clock.boots |= {key: boot for key, boot in boots.items() if key != clock.boot_id}
-    for boot in clock.boots.values():
-        boot.may_be_paused &= boot is clock.boot
-        boot.extrapolation_end_us = 0 if boot is clock.boot else None
+def adopt_boots_as_running(judge, boots):
+    judge.boots |= {key: boot for key, boot in boots.items() if key != judge.clock.boot_id}
+    for boot in judge.boots.values():
+        boot.may_be_paused &= boot is judge.boot
+        boot.extrapolation_end_us = 0 if boot is judge.boot else None
 
 
 @pytest.mark.parametrize(
@@ -201,7 +201,7 @@ def adopt_boots_as_running(clock, boots):
         (ClockMonitor, "check_lags", lambda *_: None, "a wrong time is good"),
         (GoodCopyFinder, "clear_flags", keep_flags, "a good reading is voided"),
         (gateway_clock, "add_sample", lambda _, sample: (sample,), "a wrong time is good"),
-        (GatewayClock, "adopt_boots", adopt_boots_as_running, "a wrong time is good"),
+        (ClockJudge, "adopt_boots", adopt_boots_as_running, "a wrong time is good"),
     ],
     ids=["prompt arrival", "lookup", "earlier samples", "end of a boot"],
 )

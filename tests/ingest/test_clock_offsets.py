@@ -38,9 +38,9 @@ def create_stamp(clock, batch):
 
 
 def judge_batch(clock, batch, stamp):
-    verdict = clock.judge_stamp(stamp)
+    verdict = clock.judges[0].judge_stamp(stamp)
     assert not verdict.is_undecided
-    return decode_batch(clock.encode_batch(batch, 1, stamp, verdict))
+    return decode_batch(clock.judges[0].encode_batch(batch, 1, stamp, verdict))
 
 
 def list_qualities(clock, batch, stamp):
@@ -119,7 +119,7 @@ def test_a_restart_changes_no_verdict_of_late_readings(tmp_path, monotonic_clock
     """The clock has `errors_s` at 0, 10 and 30 s. Readings from 5 s to `last_s` are reported and spooled at 20 s."""
     clock = GatewayClock(lambda: ORIGIN_US + monotonic_clock.time_us, math.inf, True)
     for monotonic_clock.time_us, error_s in zip((0, 10**7), errors_s, strict=False):
-        clock.record_cluster_time(clock.read_time_us() - error_s * 10**6, monotonic_clock.time_us)
+        clock.judges[0].record_cluster_time(clock.read_time_us() - error_s * 10**6, monotonic_clock.time_us)
     monotonic_clock.time_us = 20 * 10**6
     (batch,) = create_batches(0, ORIGIN_US + np.arange(5, last_s + 1) * 10**6, 1.0)
     if has_claim:
@@ -128,7 +128,7 @@ def test_a_restart_changes_no_verdict_of_late_readings(tmp_path, monotonic_clock
     next_clock, spooled_batch, spooled_stamp = restart_clock(tmp_path, clock, batch, stamp)
     monotonic_clock.time_us = 30 * 10**6
     for item in (clock, next_clock):
-        item.record_cluster_time(clock.read_time_us() - errors_s[2] * 10**6, monotonic_clock.time_us)
+        item.judges[0].record_cluster_time(clock.read_time_us() - errors_s[2] * 10**6, monotonic_clock.time_us)
     expected = judge_batch(clock, batch, stamp)
     assert judge_batch(next_clock, spooled_batch, spooled_stamp) == expected
     assert any(errors_s) or bytes(expected.body) == bytes(batch.body)
@@ -149,15 +149,15 @@ async def test_close_spools_the_unacknowledged_batches_if_its_flush_fails(shard,
 
 def test_small_steps_do_not_flag_an_earlier_late_reading_after_several_samples(monotonic_clock):
     clock = GatewayClock(lambda: ORIGIN_US + monotonic_clock.time_us + monotonic_clock.offset_us, math.inf, True)
-    clock.record_cluster_time(ORIGIN_US, 0)
+    clock.judges[0].record_cluster_time(ORIGIN_US, 0)
     monotonic_clock.time_us = 5 * 10**6
     (batch,) = create_batches(0, ORIGIN_US + np.array([3, 5]) * 10**6, 1.0)
     stamp = create_stamp(clock, batch)
     for monotonic_clock.time_us, monotonic_clock.offset_us in ((20 * 10**6, -600_000), (22 * 10**6, -1_200_000)):
         clock.advance_time()
     for monotonic_clock.time_us in range(25 * 10**6, 29 * 10**6, 10**6):
-        clock.record_cluster_time(ORIGIN_US + monotonic_clock.time_us, monotonic_clock.time_us)
-        assert clock.is_wrong
+        clock.judges[0].record_cluster_time(ORIGIN_US + monotonic_clock.time_us, monotonic_clock.time_us)
+        assert clock.judges[0].is_wrong
         assert list_qualities(clock, batch, stamp) == [0, 0]
         assert list_qualities(clock, batch, create_stamp(clock, batch)) == [0, 0]
 
@@ -166,7 +166,7 @@ def test_small_steps_do_not_flag_an_earlier_late_reading_after_several_samples(m
 def test_a_clock_that_small_steps_keep_correct_flags_no_history(monotonic_clock, drift_rate):
     """In an outage of 8 h, a step corrects the oscillator's drift every 10 minutes. The history is reported later."""
     clock = GatewayClock(lambda: ORIGIN_US + monotonic_clock.time_us + monotonic_clock.offset_us, math.inf, True)
-    clock.record_cluster_time(ORIGIN_US, 0)
+    clock.judges[0].record_cluster_time(ORIGIN_US, 0)
     batches = []
     for monotonic_clock.time_us in range(600 * 10**6, 8 * 3600 * 10**6, 600 * 10**6):
         monotonic_clock.offset_us = round(drift_rate * monotonic_clock.time_us)
@@ -174,7 +174,7 @@ def test_a_clock_that_small_steps_keep_correct_flags_no_history(monotonic_clock,
         batches += create_batches(0, clock.time_us, 1.0)
     for _ in range(3):
         monotonic_clock.time_us += 10**7
-        clock.record_cluster_time(clock.read_time_us(), monotonic_clock.time_us)
+        clock.judges[0].record_cluster_time(clock.read_time_us(), monotonic_clock.time_us)
         assert [list_qualities(clock, batch, create_stamp(clock, batch)) for batch in batches] == [[0]] * len(batches)
 
 
@@ -184,7 +184,7 @@ async def test_a_pause_on_an_open_connection_is_noticed_after_the_first_batch(sh
     async with shard.create_client(clock=gateway_machine) as client:
         await wait_until(shard.list_intervals)
         pause_machine(gateway_machine, 2)
-        await wait_until(lambda: client._clock.is_wrong)
+        await wait_until(lambda: client._clock.judges[0].is_wrong)
         client.report("v", 1.0)
         await client.drain(TIMEOUT_S)
     assert read_qualities(shard) == {1: SLOW}
@@ -217,7 +217,7 @@ def create_stepped_clock(monotonic_clock, offsets_s, interval_s=1.0):
     """The clock is exact until it steps to the first of `offsets_s` at 21 s. It is advanced every 50 ms."""
     clock = GatewayClock(lambda: ORIGIN_US + monotonic_clock.time_us + monotonic_clock.offset_us, math.inf, True)
     monotonic_clock.time_us = 18 * 10**6
-    clock.record_cluster_time(clock.read_time_us(), monotonic_clock.time_us)
+    clock.judges[0].record_cluster_time(clock.read_time_us(), monotonic_clock.time_us)
     steps = {round((21 + index * interval_s) * 1e6): round(item * 1e6) for index, item in enumerate(offsets_s)}
     for monotonic_clock.time_us in range(18 * 10**6, 30 * 10**6, 50_000):
         monotonic_clock.offset_us = steps.get(monotonic_clock.time_us, monotonic_clock.offset_us)
@@ -228,11 +228,11 @@ def create_stepped_clock(monotonic_clock, offsets_s, interval_s=1.0):
 def restart_clock(directory, clock, batch, stamp):
     """Spool `batch`, and return the clock of the next process, and the batch and the stamp that it reads."""
     with contextlib.closing(Spool(directory, "gw-a")) as spool:
-        spool.save_boots(clock.boots, True)
+        spool.save_boots(clock.judges[0].boots, True)
         spool.write_batches([SpoolRecord(batch, stamp)])
     with contextlib.closing(Spool(directory, "gw-a")) as spool:
         next_clock = GatewayClock(clock.read_time_us, math.inf, True)
-        next_clock.adopt_boots(spool.boots)
+        next_clock.judges[0].adopt_boots(spool.boots)
         return next_clock, spool.read_batch(spool.recovered[0]), spool.recovered_stamps[0]
 
 
@@ -254,8 +254,8 @@ def test_a_repeated_time_is_flagged_if_the_clock_was_wrong_at_any_occurrence(
     stamp = create_stamp(clock, batch)
     if restarts:
         clock, batch, stamp = restart_clock(tmp_path, clock, batch, stamp)
-    assert clock.judge_stamp(stamp).is_undecided
-    clock.record_cluster_time(ORIGIN_US + monotonic_clock.time_us, monotonic_clock.time_us)
+    assert clock.judges[0].judge_stamp(stamp).is_undecided
+    clock.judges[0].record_cluster_time(ORIGIN_US + monotonic_clock.time_us, monotonic_clock.time_us)
     assert list_qualities(clock, batch, stamp) == list(expected.values())
 
 
@@ -263,19 +263,19 @@ def test_a_repeated_time_is_flagged_if_the_clock_was_wrong_at_any_occurrence(
 def test_an_undecided_sample_is_no_proof_after_a_restart(tmp_path, monotonic_clock, monkeypatch, time_s, reboots):
     """The sample at 10 s has a round trip of 1.5 s, and the next one shows a pause. Another boot's proves nothing."""
     clock = GatewayClock(lambda: ORIGIN_US + monotonic_clock.time_us, math.inf, True)
-    clock.record_cluster_time(ORIGIN_US, 0)
+    clock.judges[0].record_cluster_time(ORIGIN_US, 0)
     (batch,) = create_batches(0, ORIGIN_US + time_s * 10**6, 1.0)
     for monotonic_clock.time_us in sorted([time_s * 10**6, 10**7]):
         if monotonic_clock.time_us == 10**7:
-            clock.record_cluster_time(clock.read_time_us(), monotonic_clock.time_us - 1_500_000)
+            clock.judges[0].record_cluster_time(clock.read_time_us(), monotonic_clock.time_us - 1_500_000)
         else:
             stamp = create_stamp(clock, batch)
-    assert clock.judge_stamp(stamp).is_undecided
+    assert clock.judges[0].judge_stamp(stamp).is_undecided
     if reboots:
         simulate_reboot(monkeypatch)
     monotonic_clock.time_us = 20 * 10**6
     clock, batch, stamp = restart_clock(tmp_path, clock, batch, stamp)
-    clock.record_cluster_time(clock.read_time_us() + (0 if reboots else 20 * 10**6), monotonic_clock.time_us)
+    clock.judges[0].record_cluster_time(clock.read_time_us() + (0 if reboots else 20 * 10**6), monotonic_clock.time_us)
     assert list_qualities(clock, batch, stamp) == [SLOW]
 
 
@@ -283,7 +283,7 @@ def test_an_undecided_sample_is_no_proof_after_a_restart(tmp_path, monotonic_clo
 async def test_a_pause_after_an_undecided_sample_is_judged_after_a_restart(shard, gateway_machine, pause_s):
     async with shard.create_client(clock=gateway_machine, spool_directory=shard.spool_directory) as client:
         client.disconnect()
-        client._clock.record_cluster_time(get_system_time_us(), get_monotonic_time_us() - 1_500_000)
+        client._clock.judges[0].record_cluster_time(get_system_time_us(), get_monotonic_time_us() - 1_500_000)
         pause_machine(gateway_machine, pause_s)
         client.report("v", 1.0)
     await replay_spool(shard, gateway_machine)

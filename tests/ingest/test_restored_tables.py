@@ -117,7 +117,7 @@ async def test_the_readings_of_an_emptied_wire_index_are_not_sent_as_another_sen
     for value in (3.0, 4.0):
         client = shard.create_client(spool_directory=shard.spool_directory)
         if value == 3.0:
-            client._adopt_sensors(client._buffer, later, get_system_time_us())
+            client._adopt_sensors(client._buffer, client._delivery, later, get_system_time_us())
         async with client:
             client.report("p1", value)
             client.report("p3", value)

@@ -4,20 +4,20 @@ import asyncio
 import math
 import ssl
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 
 import numpy as np
 import structlog
-from msgspec.structs import replace
 from numpy.typing import ArrayLike
 
 from gridtwin.arrays import Int64Array
 from gridtwin.client.gateway_addresses import AddressBook
+from gridtwin.client.gateway_claims import ClaimChain
 from gridtwin.client.gateway_clock import (
     ClockChange,
-    ClockState,
+    ClockJudge,
     GatewayClock,
     convert_time_us,
     detect_pausable_machine,
@@ -25,54 +25,41 @@ from gridtwin.client.gateway_clock import (
 from gridtwin.client.gateway_clock_verdicts import ClockStamp
 from gridtwin.client.gateway_delivery import BacklogSource, Callbacks, Delivery
 from gridtwin.client.gateway_link import SslContextSource
-from gridtwin.client.gateway_readings import Flush, ReadingBuffer
-from gridtwin.client.gateway_translation import Translation
+from gridtwin.client.gateway_pair import PairedDelivery
+from gridtwin.client.gateway_readings import ReadingBuffer
+from gridtwin.client.gateway_sensors import SensorTableKeeper
+from gridtwin.client.gateway_ticker import TICK_INTERVAL_S, Ticker, get_ticker
 from gridtwin.client.periodic import call_at_next_period
 from gridtwin.client.spool import Spool
-from gridtwin.client.spool_metadata import SENSOR_TABLE_KEY
+from gridtwin.client.spool_metadata import MetadataWriter
 from gridtwin.client.spool_repetitions import RepetitionFile
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
 from gridtwin.model.sensors import MAX_READING_AGE_US, Quality
 from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol import gateway as wire
-from gridtwin.protocol.batch import MAX_BODY_SIZE, MAX_CLOCK_LEAD_US, MAX_EVENT_TIME_US, READING_SIZE, Batch, Body
+from gridtwin.protocol.batch import MAX_EVENT_TIME_US, READING_SIZE, Batch, Body
 from gridtwin.runtime.config import Address
 from gridtwin.runtime.profile import ConnectionProfile
 
-__all__ = ["BacklogSource", "GatewayClient"]
+__all__ = ["BacklogSource", "CentreStatus", "GatewayClient"]
 
-TICK_INTERVAL_S = 0.04
 MAX_UNFLUSHED_READING_COUNT = 50_000
 MAX_FLUSH_DELAY_S = 2.0
 """A flush that is later than this shows a pause of the process, rather than a loaded machine."""
-SAVE_RETRY_DELAY_S = 5.0
 OFFLINE_HEARTBEAT_INTERVAL_US = 4_000_000
 """Keeps each claim below MAX_CLAIM_US while no batch can be sent."""
 
 logger = structlog.get_logger()
 
 
-class _Ticker:
-    """One timer for all clients of an event loop, so that a process can run thousands."""
-
-    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
-        self.deliveries: set[Delivery] = set()
-        self._loop = loop
-        self._tick_time_s = time.monotonic()
-        loop.call_later(TICK_INTERVAL_S, self._handle_tick)
-
-    def _handle_tick(self) -> None:
-        if not self.deliveries:
-            del _tickers[self._loop]
-            return
-        self._loop.call_later(TICK_INTERVAL_S, self._handle_tick)
-        now_s = time.monotonic()
-        lag_s, self._tick_time_s = max(0.0, now_s - self._tick_time_s - TICK_INTERVAL_S), now_s
-        for delivery in tuple(self.deliveries):
-            delivery.handle_tick(now_s, lag_s)
-
-
-_tickers: dict[asyncio.AbstractEventLoop, _Ticker] = {}
+class CentreStatus(NamedTuple):
+    name: str
+    """Empty for a cluster without a partner."""
+    is_reachable: bool
+    connection_error: GridtwinError | None
+    unacknowledged_count: int
+    dropped_reading_count: int
+    """Those that only the other centre has, because this one's backlog exceeded a limit."""
 
 
 class GatewayClient:
@@ -87,9 +74,13 @@ class GatewayClient:
         flush_interval_s: With None the client sends nothing by itself: the caller uses `submit_encoded`, also for
             heartbeats and integrity reports.
         max_buffered_bytes: Above this much unacknowledged data in memory, new readings raise UnavailableError.
+        centres: The result of `ConnectionProfile.split_centres`. With two, each gets every reading.
+        max_backlog_bytes: Above this much in the spool for one of two centres, it loses its oldest batches, as far as
+            the other has acknowledged them.
         clock: Returns the gateway's time in microseconds since the epoch.
         may_be_paused: Whether the machine can stop with all of its clocks, as a virtual one can. A time then needs a
             later sample of the cluster clock as its proof. By default it is False only on x86 without a hypervisor.
+        on_acknowledged: With two centres, it is called for the first acknowledgement of a batch.
         on_refused: Informs only; the client retries by itself.
         on_rejected: Receives the readings that can never be stored. By default they are logged.
         on_gap: Called after a pause of the process or a step of its clock. Report every on-change sensor again.
@@ -107,6 +98,8 @@ class GatewayClient:
         ssl_context: ssl.SSLContext | SslContextSource | None = None,
         flush_interval_s: float | None = 0.1,
         max_buffered_bytes: int = 64 << 20,
+        centres: Mapping[str, ConnectionProfile] | None = None,
+        max_backlog_bytes: int = 1 << 30,
         clock: Callable[[], int] = get_system_time_us,
         may_be_paused: bool | None = None,
         backlog: BacklogSource | None = None,
@@ -121,6 +114,10 @@ class GatewayClient:
             raise InvalidInputError("addresses is empty; expected at least one log node")
         if flush_interval_s is not None and not 0.001 <= flush_interval_s <= 4:
             raise InvalidInputError(f"flush_interval_s={flush_interval_s} is invalid; expected 0.001 to 4, or None")
+        sites: dict[str, tuple[Sequence[Address], SslContextSource]]
+        sites = {"": (addresses, ssl_context if callable(ssl_context) else lambda _: ssl_context)}
+        if centres is not None and len(centres) > 1:
+            sites = {name: (item.addresses, item.get_ssl_context) for name, item in centres.items()}
         self.gateway_id = gateway_id
         self._credential = credential
         self._flush_interval_s = flush_interval_s
@@ -133,46 +130,50 @@ class GatewayClient:
         self._on_flush = on_flush
         self._is_collecting = False
         """True during `on_flush`, whose reports have the time of that flush."""
-        self._spool = None if spool_directory is None else Spool(Path(spool_directory), gateway_id)
+        directory = None if spool_directory is None else Path(spool_directory)
+        self._spool = None if directory is None else Spool(directory, gateway_id, [name for name in sites if name])
+        self._spools = [] if self._spool is None else [self._spool]
         sensors = self._spool.sensors if self._spool else None
-        self._restore_id = ""
-        """Of the first Welcome. Without a sensor table, only this shows a node that the wire indices are its own."""
         self._buffer = None if sensors is None else ReadingBuffer(sensors, self._clock.time_us)
         self._repetition_file = None
         if self._spool is not None:
             self._repetition_file = RepetitionFile(self._spool.repetitions_path, self._flush_repetitions)
             if self._buffer is not None:
                 self._repetition_file.restore_repetitions(self._buffer)
-        self._reported_until_us = 0 if flush_interval_s is None else self._clock.time_us
         self._flush_timer: asyncio.TimerHandle | None = None
         self._start_s = 0.0
-        self._ticker: _Ticker | None = None
+        self._ticker: Ticker | None = None
         self._is_closed = False
-        self._was_clock_wrong = False
+        self._wrong_judges: list[ClockJudge] = []
+        """Those that found the clock wrong at the last flush."""
         self._claims_time = flush_interval_s is not None
         """False while only `submit_encoded` is used, whose caller states the time that it has covered."""
-        self._first_refused_us = self._last_refused_us = 0
-        """The ends of the claims that `submit_encoded` has refused since it last accepted one."""
-        self._next_save_s = math.inf
-        """When to try again to write the sensor table to the spool."""
+        writer = MetadataWriter()
+        self._sensors = SensorTableKeeper(gateway_id, self._spool, writer, keeps_indices=flush_interval_s is None)
         callbacks = Callbacks(
-            on_acknowledged,
-            on_refused,
-            on_rejected,
-            self._handle_welcome,
-            self._create_hello,
-            self._create_stamp,
-            self._clock,
+            on_acknowledged, on_refused, on_rejected, self._handle_welcome, self._create_hello, self._create_stamp
         )
-        get_ssl_context = ssl_context if callable(ssl_context) else lambda _: ssl_context
-        self._address_book = AddressBook(addresses, None if spool_directory is None else Path(spool_directory))
-        self._delivery = Delivery(self._address_book, get_ssl_context, self._spool, callbacks)
+        self._deliveries: dict[str, Delivery] = {}
+        try:
+            for name, (centre_addresses, get_ssl_context) in sites.items():
+                spool = self._spool
+                if name and spool is not None:
+                    self._spools.append(spool := spool.open_centre(name))
+                book = AddressBook(centre_addresses, None if spool is None else spool.directory)
+                judge = self._clock.add_judge() if self._deliveries else self._clock.judges[0]
+                self._deliveries[name] = Delivery(book, get_ssl_context, spool, callbacks, judge, writer)
+        except BaseException:
+            self._release_spools()
+            raise
+        self._delivery = self._deliveries.get("") or PairedDelivery(gateway_id, self._deliveries, max_backlog_bytes)
+        self._claims = ClaimChain(self._clock, self._delivery, 0 if flush_interval_s is None else self._clock.time_us)
         self.set_backlog(backlog)
 
     @classmethod
     def from_profile(cls, gateway_id: str, profile: ConnectionProfile, **options: Any) -> Self:
         """`options` are the constructor's keyword arguments."""
-        return cls(gateway_id, profile.credential, profile.addresses, ssl_context=profile.get_ssl_context, **options)
+        options = {"ssl_context": profile.get_ssl_context, "centres": profile.split_centres(), **options}
+        return cls(gateway_id, profile.credential, profile.addresses, **options)
 
     async def __aenter__(self) -> Self:
         """Start. Only the first start with a spool directory needs the cluster, to learn the gateway's sensors."""
@@ -180,7 +181,7 @@ class GatewayClient:
         if self._buffer is None:
             try:
                 await self.wait_until_connected()
-                await self._wait_until_saved()
+                await self._delivery.wait_until_saved()
             except BaseException:
                 await self.close()
                 raise
@@ -191,12 +192,13 @@ class GatewayClient:
 
     @property
     def is_connected(self) -> bool:
-        return self._delivery.live.link.connection is not None
+        """To at least one centre."""
+        return self._delivery.is_connected
 
     @property
     def connection_error(self) -> GridtwinError | None:
         """Why the last connection or attempt failed; None once a connection succeeds."""
-        return self._delivery.live.link.error
+        return self._delivery.connection_error
 
     @property
     def unacknowledged_count(self) -> int:
@@ -206,6 +208,16 @@ class GatewayClient:
     @property
     def buffered_bytes(self) -> int:
         return self._delivery.buffered_bytes
+
+    @property
+    def centres(self) -> list[CentreStatus]:
+        dropped = self._delivery.dropped_reading_counts if isinstance(self._delivery, PairedDelivery) else {}
+        return [
+            CentreStatus(
+                name, item.is_reachable, item.connection_error, item.unacknowledged_count, dropped.get(name, 0)
+            )
+            for name, item in self._deliveries.items()
+        ]
 
     @property
     def sensor_ids(self) -> list[str]:
@@ -238,19 +250,19 @@ class GatewayClient:
         self._check_open()
         loop = asyncio.get_running_loop()
         if self._ticker is None:
-            self._ticker = _tickers[loop] = _tickers.get(loop) or _Ticker(loop)
-            self._ticker.deliveries.add(self._delivery)
+            self._ticker = get_ticker(loop)
+            self._ticker.receivers.add(self._delivery)
             if self._flush_interval_s is not None:
                 self._start_s = loop.time()
                 self._flush_timer = loop.call_later(self._flush_interval_s, self._flush_periodically)
-        self._delivery.live.link.open()
+        self._delivery.open_links()
 
     def disconnect(self) -> None:
         """Drop the connections until the next `start`; readings are still buffered and spooled."""
         self._delivery.close_links()
 
     def set_backlog(self, source: BacklogSource | None) -> None:
-        self._delivery.replay.source = source
+        self._delivery.set_backlog(source)
 
     def report(
         self, sensor_id: str, value: float | str, event_time_us: int | None = None, quality: int = Quality.GOOD
@@ -295,7 +307,7 @@ class GatewayClient:
             self._check_capacity()
         except UnavailableError:
             buffer.forget_positions(list_sensor_ids())  # The caller may drop these readings.
-            self._open_gap(max(self._reported_until_us + 1, now_us))
+            self._open_gap(max(self._claims.reported_until_us + 1, now_us))
             raise
         return now_us
 
@@ -305,7 +317,7 @@ class GatewayClient:
         self._advance_time()
         if self._buffer is not None:
             self._buffer.forget_positions()
-        self._open_gap(max(self._reported_until_us + 1, time_us))
+        self._open_gap(max(self._claims.reported_until_us + 1, time_us))
 
     def flush(self) -> None:
         """Send the reported readings now, or a heartbeat if there are none."""
@@ -316,23 +328,24 @@ class GatewayClient:
                 self._on_flush()
             finally:
                 self._is_collecting = False
-        if time.monotonic() >= self._next_save_s:
-            self._save_sensors()
-        needs_heartbeat = self._delivery.live.can_send(time.monotonic())
+        if time.monotonic() >= self._sensors.next_save_s:
+            self._sensors.save_table(self._buffer)
+        needs_heartbeat = self._delivery.can_send(time.monotonic())
         if self._buffer is not None:
-            if not self._clock.is_wrong:  # A flagged repetition would only hide a good position at its event time.
+            # A flagged repetition would only hide a good position at its event time.
+            if not self._delivery.is_clock_wrong:
                 self._buffer.add_repetitions(now_us)
             if self._repetition_file is None:
                 self._buffer.release_repetitions(self._buffer.take_new_repetitions())
             else:
                 self._repetition_file.save_repetitions(self._buffer)
-            has_capacity = self._delivery.buffered_bytes <= self._max_buffered_bytes
-            needs_heartbeat |= has_capacity and now_us - self._reported_until_us >= OFFLINE_HEARTBEAT_INTERVAL_US
-        self._submit_readings(self._clock.get_state(), needs_heartbeat)
-        if self._was_clock_wrong and not self._clock.is_wrong:  # It was corrected without a step.
-            self._open_gap(max(self._reported_until_us, now_us))
+            has_capacity = self._delivery.make_room(self._max_buffered_bytes)
+            needs_heartbeat |= has_capacity and now_us - self._claims.reported_until_us >= OFFLINE_HEARTBEAT_INTERVAL_US
+        self._claims.submit_readings(self._buffer, self._clock.get_state(), needs_heartbeat)
+        if self._wrong_judges and not all(judge.is_wrong for judge in self._wrong_judges):
+            self._open_gap(max(self._claims.reported_until_us, now_us))  # The clock was corrected without a step.
             self._announce_gap()
-        self._was_clock_wrong = self._clock.is_wrong
+        self._wrong_judges = [judge for judge in self._clock.judges if judge.is_wrong]
 
     def submit_encoded(self, body: Body, base_time_us: int, reported_until_us: int, token: Any = None) -> None:
         """Send rows of READING_DTYPE, which contain every on-change report since the last `reported_until_us`.
@@ -345,8 +358,7 @@ class GatewayClient:
         try:
             self._check_capacity()
         except UnavailableError:
-            self._first_refused_us = self._first_refused_us or reported_until_us
-            self._last_refused_us = max(self._last_refused_us, reported_until_us)
+            self._claims.record_refusal(reported_until_us)
             raise
         if isinstance(body, memoryview):
             body = body.cast("B")  # `len` would count the rows of a structured array.
@@ -356,33 +368,26 @@ class GatewayClient:
             )
         if len(body) % READING_SIZE:
             raise InvalidInputError(f"body has {len(body)} bytes; expected a multiple of {READING_SIZE}")
-        if reported_until_us and self._first_refused_us:
-            # Only a single refused claim that is now submitted again leaves no gap.
-            if not self._first_refused_us == self._last_refused_us == reported_until_us:
-                self._open_gap(max(self._reported_until_us, self._last_refused_us))
-            self._first_refused_us = self._last_refused_us = 0
+        if gap_end_us := self._claims.take_refused_gap(reported_until_us):
+            self._open_gap(gap_end_us)
         self._advance_time()
-        previous_us, state = self._reported_until_us, self._clock.get_state()
-        if len(body) <= MAX_BODY_SIZE and 0 < previous_us <= reported_until_us:
-            self._reported_until_us = reported_until_us
-            batch = Batch(body, base_time_us, previous_us, reported_until_us, token)
-            stamp = self._clock.create_stamp(batch, state, max(base_time_us, reported_until_us))
-            self._delivery.submit_live(batch, stamp)
-            return
-        view = memoryview(body)
-        starts = range(0, len(body) or 1, MAX_BODY_SIZE)
-        parts = [Batch(view[start : start + MAX_BODY_SIZE], base_time_us, token=token) for start in starts]
-        self._submit_parts(parts, reported_until_us, state)
+        self._claims.submit_body(body, base_time_us, reported_until_us, token)
 
     async def wait_until_connected(self, timeout_s: float = 30.0) -> None:
         """Raises the log node's error at once if it refuses the credential, and UnavailableError on a timeout."""
         await self._wait_until(lambda: self.is_connected, timeout_s, "is not connected")
 
-    async def drain(self, timeout_s: float | None = None) -> None:
-        """Wait until every reading, spooled and backlog ones included, is acknowledged or rejected."""
+    async def drain(self, timeout_s: float | None = None, *, every_centre: bool = False) -> None:
+        """Wait until every reading, spooled and backlog ones included, is acknowledged or rejected.
+
+        Without `every_centre`, one of two centres is not waited for while it is unreachable.
+        """
         if self._buffer is not None and len(self._buffer):
             self.flush()
-        await self._wait_until(self._is_drained, timeout_s, "has unacknowledged readings")
+        awaited = list(self._deliveries.values()) if every_centre else [self._delivery]
+        await self._wait_until(
+            lambda: all(item.is_drained for item in awaited), timeout_s, "has unacknowledged readings"
+        )
 
     async def close(self, timeout_s: float = 1.0) -> None:
         """Wait up to `timeout_s` for acknowledgements, then spool the rest. Raises an error if spooling fails."""
@@ -394,12 +399,12 @@ class GatewayClient:
         try:
             self._stop_reporting()
             deadline_s = time.monotonic() + timeout_s
-            while delivery.unacknowledged_count and delivery.live.link.is_open and time.monotonic() < deadline_s:
+            while delivery.expects_acknowledgement and time.monotonic() < deadline_s:
                 await asyncio.sleep(TICK_INTERVAL_S)
         finally:
             delivery.close_links()
             if self._ticker is not None:
-                self._ticker.deliveries.discard(delivery)
+                self._ticker.receivers.discard(delivery)
             await self._close_spool()
 
     def _stop_reporting(self) -> None:
@@ -407,7 +412,7 @@ class GatewayClient:
             if self._buffer is not None and len(self._buffer):
                 self.flush()
         except BaseException:  # For example, `clock` has raised it. The buffered readings have their times already.
-            self._submit_readings(self._clock.get_state(), False)
+            self._claims.submit_readings(self._buffer, self._clock.get_state(), False)
             raise
         finally:
             self._is_closed = True
@@ -417,27 +422,23 @@ class GatewayClient:
             if self.unacknowledged_count and self._flush_interval_s is not None:
                 logger.warning("closed_without_spool", unacknowledged_batch_count=self.unacknowledged_count)
             return
-        if self._next_save_s < math.inf:
-            self._save_sensors()
+        if self._sensors.next_save_s < math.inf:
+            self._sensors.save_table(self._buffer)
         try:
             await self._delivery.spool_remaining()
         except OSError as error:
             raise GridtwinError(f"unacknowledged readings could not be spooled: {error}") from error
         finally:
             try:
-                await self._wait_until_saved()
+                await self._delivery.wait_until_saved()
                 if self._repetition_file is not None:
                     await self._repetition_file.wait_until_written()
             finally:
-                self._spool.close()
+                self._release_spools()
 
-    async def _wait_until_saved(self) -> None:
-        await self._address_book.writer.wait_until_written()
-        await self._delivery.metadata_writer.wait_until_written()
-
-    def _is_drained(self) -> bool:
-        # Heartbeats do not count: on a slow link one is always in flight.
-        return not self._delivery.unacknowledged_reading_count and not self._delivery.replay.remaining_reading_count
+    def _release_spools(self) -> None:
+        for spool in self._spools:
+            spool.close()
 
     def _advance_time(self) -> int:
         """Return the present time. No claim or repetition may cover a pause or a step of the clock before it."""
@@ -451,11 +452,11 @@ class GatewayClient:
         if change is ClockChange.ADJUSTMENT:
             return clock.time_us
         if change is ClockChange.STEP:
-            self._was_clock_wrong = False
+            self._wrong_judges = []
             self._delivery.renew_links()
         if buffer is not None and not self._is_closed:
-            is_unclaimed = self._flush_interval_s is not None and previous_us > self._reported_until_us
-            self._submit_readings(clock.state_before_change, is_unclaimed)
+            is_unclaimed = self._flush_interval_s is not None and previous_us > self._claims.reported_until_us
+            self._claims.submit_readings(self._buffer, clock.state_before_change, is_unclaimed)
             buffer.suspend_repetitions(clock.time_us)
         self._open_gap(clock.time_us)
         logger.warning("gateway_interrupted", gateway_id=self.gateway_id, cause=change.name, step_us=clock.step_us)
@@ -467,53 +468,13 @@ class GatewayClient:
             asyncio.get_running_loop().call_soon(self._on_gap)
 
     def _open_gap(self, end_us: int) -> None:
-        self._reported_until_us = end_us
+        self._claims.reported_until_us = end_us
         if self._buffer is not None:
             self._buffer.record_gap(end_us)
 
     def _create_stamp(self, batch: Batch) -> ClockStamp:
         self._advance_time()
         return self._clock.create_stamp(batch, self._clock.get_state())
-
-    def _submit_readings(self, state: ClockState, needs_heartbeat: bool) -> None:
-        """Submit the buffer's readings, and claim the time up to that of `state`."""
-        now_us, flush = state.time_us, Flush([], [], [])
-        if self._buffer is not None:
-            flush = self._buffer.take_batches(now_us, self._reported_until_us or now_us, state.epoch_start_us)
-        for batch in flush.unclaimed:
-            is_live = -MAX_CLOCK_LEAD_US <= now_us - batch.base_time_us <= MAX_READING_AGE_US
-            submit = self._delivery.submit_live if is_live else self._delivery.submit_replay
-            submit(batch, self._clock.create_stamp(batch, state))
-        if flush.invalidations or flush.claimed or needs_heartbeat:
-            parts = [*flush.invalidations, *(flush.claimed or [Batch(b"", now_us)])]
-            self._submit_parts(parts, now_us, state, len(flush.invalidations), flush.newest_time_us)
-
-    def _submit_parts(
-        self,
-        parts: list[Batch],
-        reported_until_us: int,
-        state: ClockState,
-        invalidation_count: int = 0,
-        newest_time_us: int = 0,
-    ) -> None:
-        """All parts but the last claim one microsecond, so that the loss of any part is a sequence gap."""
-        if reported_until_us:
-            if not self._reported_until_us:
-                self._reported_until_us = parts[0].base_time_us
-            elif reported_until_us < self._reported_until_us - 1_000_000:
-                # The clock was set back, or the caller reports in no order: the interval starts again.
-                self._reported_until_us = reported_until_us - len(parts)
-            for part in parts:
-                part.reported_from_us = self._reported_until_us
-                self._reported_until_us += 1
-                if part is parts[-1]:
-                    self._reported_until_us = max(self._reported_until_us, reported_until_us)
-                part.reported_until_us = self._reported_until_us
-        for index, part in enumerate(parts):
-            known_us = newest_time_us if len(part.body) else part.base_time_us
-            newest_us = known_us and max(known_us, part.reported_until_us)
-            stamp = self._clock.create_stamp(part, state, newest_us, index < invalidation_count)
-            self._delivery.submit_live(part, stamp)
 
     def _flush_repetitions(self) -> None:
         if not self._is_closed:
@@ -524,64 +485,29 @@ class GatewayClient:
         self._flush_timer = call_at_next_period(self._start_s, self._flush_interval_s, self._flush_periodically)
         self.flush()
 
-    def _create_hello(self, channel: wire.Channel) -> wire.Hello:
+    def _create_hello(self, delivery: Delivery, channel: wire.Channel) -> wire.Hello:
         hello = wire.Hello(self.gateway_id, self._credential, channel, time_us=self._clock.read_time_us())
-        if (buffer := self._buffer) is None:
-            needs_sensors = self._flush_interval_s is not None or self._spool is not None
-            return replace(hello, needs_sensors=needs_sensors, restore_id=self._restore_id)
-        hashes = buffer.sensor_table_hash, buffer.definitions_hash
-        table_hash, definitions_hash = (
-            translation.cluster_hashes if (translation := self._delivery.translation) else hashes
-        )
-        hello = replace(hello, sensor_table_hash=table_hash, definitions_hash=definitions_hash)
-        if channel == "replay":  # Only the Welcome of the live channel sets the translation.
-            return hello
-        sensor_id = next(filter(None, buffer.sensors.ids), None)
-        return replace(hello, needs_sensors=definitions_hash is None, cached_sensor_id=sensor_id)
+        return self._sensors.complete_hello(hello, self._buffer, delivery)
 
-    def _adopt_sensors(self, buffer: ReadingBuffer, sensors: wire.SensorTable, now_us: int) -> None:
-        previous, hashes = (
-            self._delivery.translation,
-            (sensors.compute_hash(), wire.hash_definitions(sensors.definitions)),
-        )
-        if previous is not None and previous.cluster_hashes == hashes:
-            return
-        translation = Translation(buffer.sensors, sensors, self._flush_interval_s is None)
-        buffer.set_sensors(translation.sensors, now_us)
-        if not translation.is_identity and (unknown_ids := translation.unknown_ids):
-            logger.error("sensors_not_in_model", gateway_id=self.gateway_id, sensor_ids=unknown_ids[:10])
-        if self._delivery.set_translation(None if translation.is_identity else translation):
-            # The claims so far omit the held readings, so they must not confirm one that has a held successor.
-            self._open_gap(max(self._reported_until_us + 1, now_us))
-            self._announce_gap()
-
-    def _handle_welcome(self, welcome: wire.Welcome) -> None:
-        now_us, self._restore_id = self._advance_time(), self._restore_id or welcome.restore_id
+    def _handle_welcome(self, delivery: Delivery, welcome: wire.Welcome) -> None:
+        now_us, delivery.restore_id = self._advance_time(), delivery.restore_id or welcome.restore_id
         if welcome.sensors is not None and self._buffer is not None:
-            self._adopt_sensors(self._buffer, welcome.sensors, now_us)
+            self._adopt_sensors(self._buffer, delivery, welcome.sensors, now_us)
         if self._buffer is None and welcome.sensors is not None:
             self._buffer = ReadingBuffer(welcome.sensors, now_us)
         elif self._buffer is not None and self._flush_interval_s is not None:
             self._buffer.request_repetitions()
             self.flush()
         if welcome.sensors is not None:
-            self._save_sensors()
+            self._sensors.save_table(self._buffer)
         if self._on_connected is not None:
             self._on_connected()
 
-    def _save_sensors(self) -> None:
-        """Until this succeeds, a restart needs the cluster or uses the earlier table, whose indices stay valid."""
-        self._next_save_s = math.inf
-        if self._spool is not None:
-            self._delivery.metadata_writer.schedule_write(self._write_sensors, [SENSOR_TABLE_KEY])
-
-    def _write_sensors(self) -> None:
-        if self._spool is not None and self._buffer is not None:
-            try:
-                self._spool.save_sensors(self._buffer.sensors)
-            except OSError as error:
-                logger.error("sensor_table_not_saved", error=str(error))
-                self._next_save_s = time.monotonic() + SAVE_RETRY_DELAY_S
+    def _adopt_sensors(self, buffer: ReadingBuffer, delivery: Delivery, sensors: wire.SensorTable, now_us: int) -> None:
+        if self._sensors.adopt_table(buffer, delivery, sensors, now_us):
+            # The claims so far omit the held readings, so they must not confirm one that has a held successor.
+            self._open_gap(max(self._claims.reported_until_us + 1, now_us))
+            self._announce_gap()
 
     def _get_buffer(self) -> ReadingBuffer:
         if self._buffer is None:
@@ -595,7 +521,7 @@ class GatewayClient:
             raise InvalidInputError(f"the client of gateway_id={self.gateway_id!r} is closed")
 
     def _check_capacity(self) -> None:
-        if self._is_closed or self._delivery.buffered_bytes > self._max_buffered_bytes:
+        if self._is_closed or not self._delivery.make_room(self._max_buffered_bytes):
             self._check_open()
             raise UnavailableError(
                 f"{self._delivery.buffered_bytes} bytes are unacknowledged and not spooled; "

@@ -40,6 +40,13 @@ SWITCH_IN_FLIGHT_COUNT = 4
 logger = structlog.get_logger()
 
 
+class Receipt(msgspec.Struct, gc=False):
+    """Shared by the items of one batch for two centres, so that the application hears of the first response only."""
+
+    is_acknowledged: bool = False
+    is_rejected: bool = False
+
+
 class Item(msgspec.Struct, gc=False, eq=False):
     batch: Batch | None
     """None while the only copy is in the spool."""
@@ -58,6 +65,7 @@ class Item(msgspec.Struct, gc=False, eq=False):
     """The cluster knows none of its sensors."""
     source_location: Location | None = None
     """Of the batch that this one was split from. It is retained until this one is spooled or done."""
+    receipt: Receipt | None = None
 
 
 class Channel:
@@ -85,7 +93,7 @@ class Channel:
         self._response_time_s = 0.0
 
     def create_hello(self) -> wire.Hello:
-        hello = self.delivery.callbacks.create_hello(self.name)
+        hello = self.delivery.callbacks.create_hello(self.delivery, self.name)
         return msgspec.structs.replace(hello, accepts_moves=True, proves_clock=True)
 
     def has_batches_in_flight(self) -> bool:
@@ -101,7 +109,7 @@ class Channel:
         self.delivery.record_cluster_time(time_us, requested_at_us)
 
     def read_gateway_time_us(self) -> int:
-        return self.delivery.callbacks.clock.read_time_us()
+        return self.delivery.judge.clock.read_time_us()
 
     def get_response_wait_s(self, now_s: float) -> float:
         for item in self.in_flight.values():
@@ -132,7 +140,7 @@ class Channel:
         assert item.batch is not None
         self._batch_id = batch_id = (self._batch_id + 1) & 0xFFFFFFFF
         batch = item.batch if self.delivery.translation is None else self.delivery.translate_item(item)
-        message = self.delivery.callbacks.clock.encode_batch(batch, batch_id, item.stamp, verdict)
+        message = self.delivery.judge.encode_batch(batch, batch_id, item.stamp, verdict)
         item.sent_s = now_s
         self.in_flight[batch_id] = item
         self.in_flight_bytes += item.message_size
@@ -179,6 +187,10 @@ class Channel:
             self.in_flight_bytes -= item.message_size
         if item is not None and (batch := item.batch) is not None:
             self.delivery.finish_item(item)
+            if (receipt := item.receipt) is not None:
+                if receipt.is_acknowledged:
+                    return
+                receipt.is_acknowledged = True
             if self.delivery.callbacks.on_acknowledged is not None:
                 stored = batch if item.translation is None else item.translation.split_batch(batch)[0]
                 self.delivery.callbacks.on_acknowledged(stored)
@@ -206,9 +218,11 @@ class Channel:
             return
         if message.is_whole_batch:
             self.delivery.finish_item(item)
-        if callbacks.on_rejected is None:
+        if callbacks.on_rejected is None or (item.receipt is not None and item.receipt.is_rejected):
             logger.error("readings_rejected", message=message.message)
         else:
+            if item.receipt is not None:
+                item.receipt.is_rejected = True
             callbacks.on_rejected(batch, message)
 
     def _schedule_retry(self, item: Item, refusal: wire.Refusal) -> None:
@@ -217,7 +231,7 @@ class Channel:
             return
         self.enqueue_item(item)
         if refusal.clock == "unproven":  # The batches wait for a sample, which is all the delay that the node needs.
-            self.delivery.callbacks.clock.suspend_extrapolation()
+            self.delivery.judge.suspend_extrapolation()
             self._window = min(self._window, SWITCH_IN_FLIGHT_COUNT)
             return
         if refusal.clock == "disputed":
@@ -250,7 +264,7 @@ class LiveChannel(Channel):
 
     def encode_if_decided(self, item: Item, now_s: float) -> bytes:
         """Return the message for `item`, or nothing if it must wait."""
-        verdict = self.delivery.callbacks.clock.judge_stamp(item.stamp)
+        verdict = self.delivery.judge.judge_stamp(item.stamp)
         if verdict.is_undecided:
             self.undecided_items.append(item)
             self.request_tick()
@@ -263,7 +277,7 @@ class LiveChannel(Channel):
             self.enqueue_item(item)
 
     def handle_connection(self, welcome: wire.Welcome) -> None:
-        self.delivery.callbacks.on_welcome(welcome)
+        self.delivery.callbacks.on_welcome(self.delivery, welcome)
         self.send_queued(time.monotonic())
 
     def handle_acknowledgement(self, batch_id: int) -> None:

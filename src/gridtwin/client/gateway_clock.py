@@ -98,8 +98,8 @@ class GatewayClock:
         """Of the last `advance_time`. It increases strictly within an epoch."""
         self.step_us = 0
         """By how much the last `advance_time` found the clock changed."""
-        self._monotonic_us = get_monotonic_time_us()
-        self._offset_us = self._span_offset_us = self.time_us - self._monotonic_us
+        self.monotonic_us = get_monotonic_time_us()
+        self.offset_us = self._span_offset_us = self.time_us - self.monotonic_us
         self._span_start_us = self._epoch_start_us = self.time_us
         self._epoch_number = 0
         self._earlier_spans: deque[tuple[ClockSpan, int]] = deque(maxlen=MAX_SPAN_COUNT)
@@ -107,53 +107,49 @@ class GatewayClock:
         self._max_idle_us = max_idle_s * 1e6
         self.state_before_change = self.get_state()
         """Of the time before the last pause or step."""
-        self.boot_id, self.boot = read_boot_id(), Boot(may_be_paused)
-        self.boots = {self.boot_id: self.boot}
-        self.is_wrong = False
-        """By the last sample."""
-        self._requested_us, self._sample_interval_us = self._monotonic_us, 0
+        self.boot_id, self._may_be_paused = read_boot_id(), may_be_paused
+        self.judges = [ClockJudge(self, may_be_paused)]
+        """One for each centre."""
+
+    def add_judge(self) -> "ClockJudge":
+        self.judges.append(ClockJudge(self, self._may_be_paused))
+        return self.judges[-1]
 
     def read_time_us(self) -> int:
         time_us = self._read_time_us()
         return time_us if type(time_us) is int else convert_time_us("clock()", time_us)
 
-    def adopt_boots(self, boots: dict[int, Boot]) -> None:
-        """Continue with the samples that earlier processes have saved."""
-        for boot_id, boot in boots.items():
-            if boot_id == self.boot_id:
-                self.boot.samples = tuple(item for item in boot.samples if item.received_us <= self._monotonic_us)
-            else:
-                self.boots[boot_id] = Boot(boot.may_be_paused, boot.samples, None)
-
     def advance_time(self) -> ClockChange:
         before_us, time_us, after_us = get_monotonic_time_us(), self.read_time_us(), get_monotonic_time_us()
         if (
-            time_us - after_us <= self._offset_us <= time_us - before_us
+            time_us - after_us <= self.offset_us <= time_us - before_us
             and after_us - before_us <= MAX_JITTER_US
             and time_us > self.time_us
-            and after_us - self._monotonic_us <= self._max_idle_us
+            and after_us - self.monotonic_us <= self._max_idle_us
         ):  # The usual case of what follows: the offset is unchanged.
-            self.time_us, self._monotonic_us, self.step_us = time_us, after_us, 0
+            self.time_us, self.monotonic_us, self.step_us = time_us, after_us, 0
             return ClockChange.NONE
         # The offset moves only as far as the sample proves, so a delay between these three calls is no step.
-        offset_us = min(max(self._offset_us, time_us - after_us), time_us - before_us)
+        offset_us = min(max(self.offset_us, time_us - after_us), time_us - before_us)
         time_us = max(time_us, after_us + offset_us - MAX_JITTER_US)
-        self.step_us, idle_us = offset_us - self._offset_us, after_us - self._monotonic_us
-        max_step_us = MAX_JITTER_US if self.is_wrong else MAX_CLOCK_LEAD_US
+        self.step_us, idle_us = offset_us - self.offset_us, after_us - self.monotonic_us
+        max_step_us = MAX_JITTER_US if any(judge.is_wrong for judge in self.judges) else MAX_CLOCK_LEAD_US
         has_stepped = abs(self.step_us) > max_step_us or self.time_us - time_us > MAX_CLOCK_LEAD_US
         if has_stepped or idle_us > self._max_idle_us:
             self.state_before_change = self.get_state()
         if has_stepped or abs(offset_us - self._span_offset_us) > MAX_JITTER_US:
-            span = ClockSpan(self._span_start_us, after_us + self._offset_us, self._offset_us)
+            span = ClockSpan(self._span_start_us, after_us + self.offset_us, self.offset_us)
             self._earlier_spans.append((span, self._epoch_number))
             self._span_start_us, self._span_offset_us = time_us - idle_us, offset_us
             self._epoch_start_us = min(self._epoch_start_us, self._span_start_us)
-            self.suspend_extrapolation()  # A prompt batch of the new offset would prove a late one of the old.
-        self._offset_us, self._monotonic_us = offset_us, after_us
+            for judge in self.judges:  # A prompt batch of the new offset would prove a late one of the old.
+                judge.suspend_extrapolation()
+        self.offset_us, self.monotonic_us = offset_us, after_us
         if has_stepped:
             self.time_us, self._epoch_start_us = time_us, self._span_start_us
             self._epoch_number += 1
-            self._update_status()
+            for judge in self.judges:
+                judge.update_status()
             return ClockChange.STEP
         self.time_us = max(time_us, self.time_us + 1)
         if idle_us > self._max_idle_us:
@@ -163,42 +159,12 @@ class GatewayClock:
     def get_state(self) -> ClockState:
         return ClockState(
             self.time_us,
-            self._monotonic_us,
-            self._offset_us,
+            self.monotonic_us,
+            self.offset_us,
             self._span_start_us,
             self._epoch_start_us,
             self._epoch_number,
         )
-
-    def record_cluster_time(self, time_us: int, requested_us: int) -> None:
-        """A log node has read `time_us` from the cluster clock since the monotonic time `requested_us`."""
-        now_us = get_monotonic_time_us()
-        sample = ClockSample(requested_us, now_us, time_us - now_us, time_us - requested_us)
-        self.boot.samples = add_sample(self.boot, sample)
-        self.boot.extrapolation_end_us = now_us + MAX_EXTRAPOLATION_US
-        self._requested_us = max(self._requested_us, requested_us)
-        self._update_status()
-
-    def suspend_extrapolation(self) -> None:
-        """Make the times after the last sample wait for the next."""
-        self.boot.extrapolation_end_us = 0
-
-    def record_dispute(self) -> None:
-        """Most gateways contradict the cluster clock, so the latest samples that contradict this one are void."""
-        while self.boot.samples and self._compare_last_sample() > ClockStatus.UNDECIDED:
-            self.boot.samples = self.boot.samples[:-1]
-        self.suspend_extrapolation()
-        self._update_status()
-
-    def expedite_sample(self) -> None:
-        self._sample_interval_us = MIN_SAMPLE_INTERVAL_US
-
-    def take_sample_turn(self) -> bool:
-        """Return whether a request for the cluster clock is due. It then counts as sent."""
-        if is_due := (now_us := get_monotonic_time_us()) >= self._requested_us + self._sample_interval_us:
-            self._requested_us = now_us
-            self._sample_interval_us = min(self._sample_interval_us, DOUBTFUL_SAMPLE_INTERVAL_US)
-        return is_due
 
     def create_stamp(
         self, batch: Batch, state: ClockState, newest_time_us: int = 0, is_invalidation: bool = False
@@ -230,7 +196,57 @@ class GatewayClock:
 
     def create_backlog_stamp(self) -> ClockStamp:
         """Return the stamp for a record of release 0.3.0 or earlier, which only the present clock can judge."""
-        return ClockStamp(self.boot_id, self._monotonic_us, 0, (ClockSpan(0, self.time_us, self._offset_us),))
+        return ClockStamp(self.boot_id, self.monotonic_us, 0, (ClockSpan(0, self.time_us, self.offset_us),))
+
+
+class ClockJudge:
+    """Judges the times of a GatewayClock by samples of one cluster's clock, so a wrong one flags nothing elsewhere."""
+
+    def __init__(self, clock: GatewayClock, may_be_paused: bool) -> None:
+        self.clock = clock
+        self.boot = Boot(may_be_paused)
+        self.boots = {clock.boot_id: self.boot}
+        self.is_wrong = False
+        """By the last sample."""
+        self._requested_us, self._sample_interval_us = clock.monotonic_us, 0
+
+    def adopt_boots(self, boots: dict[int, Boot]) -> None:
+        """Continue with the samples that earlier processes have saved."""
+        for boot_id, boot in boots.items():
+            if boot_id == self.clock.boot_id:
+                self.boot.samples = tuple(item for item in boot.samples if item.received_us <= self.clock.monotonic_us)
+            else:
+                self.boots[boot_id] = Boot(boot.may_be_paused, boot.samples, None)
+
+    def record_cluster_time(self, time_us: int, requested_us: int) -> None:
+        """A log node has read `time_us` from the cluster clock since the monotonic time `requested_us`."""
+        now_us = get_monotonic_time_us()
+        sample = ClockSample(requested_us, now_us, time_us - now_us, time_us - requested_us)
+        self.boot.samples = add_sample(self.boot, sample)
+        self.boot.extrapolation_end_us = now_us + MAX_EXTRAPOLATION_US
+        self._requested_us = max(self._requested_us, requested_us)
+        self.update_status()
+
+    def suspend_extrapolation(self) -> None:
+        """Make the times after the last sample wait for the next."""
+        self.boot.extrapolation_end_us = 0
+
+    def record_dispute(self) -> None:
+        """Most gateways contradict the cluster clock, so the latest samples that contradict this one are void."""
+        while self.boot.samples and self._compare_last_sample() > ClockStatus.UNDECIDED:
+            self.boot.samples = self.boot.samples[:-1]
+        self.suspend_extrapolation()
+        self.update_status()
+
+    def expedite_sample(self) -> None:
+        self._sample_interval_us = MIN_SAMPLE_INTERVAL_US
+
+    def take_sample_turn(self) -> bool:
+        """Return whether a request for the cluster clock is due. It then counts as sent."""
+        if is_due := (now_us := get_monotonic_time_us()) >= self._requested_us + self._sample_interval_us:
+            self._requested_us = now_us
+            self._sample_interval_us = min(self._sample_interval_us, DOUBTFUL_SAMPLE_INTERVAL_US)
+        return is_due
 
     def judge_stamp(self, stamp: ClockStamp) -> Verdict:
         verdict = judge_stamp(self.boots.get(stamp.boot_id) or Boot(True, (), None), stamp)
@@ -244,14 +260,14 @@ class GatewayClock:
         if verdict.flagged_ranges:
             batch = apply_verdict(batch, verdict, stamp.is_invalidation)
         if offset_us is None:
-            return encode_batch(batch, batch_id, get_monotonic_time_us() + self._offset_us, IS_JUDGED)
+            return encode_batch(batch, batch_id, get_monotonic_time_us() + self.clock.offset_us, IS_JUDGED)
         return encode_batch(batch, batch_id, get_monotonic_time_us() + offset_us)
 
     def _compare_last_sample(self) -> ClockStatus:
         samples = self.boot.samples
-        return compare_offset(self._offset_us, *samples[-1][2:]) if samples else ClockStatus.UNDECIDED
+        return compare_offset(self.clock.offset_us, *samples[-1][2:]) if samples else ClockStatus.UNDECIDED
 
-    def _update_status(self) -> None:
+    def update_status(self) -> None:
         status = self._compare_last_sample()
         self.is_wrong = status > ClockStatus.UNDECIDED
         self._sample_interval_us = SAMPLE_INTERVAL_US if status is ClockStatus.GOOD else DOUBTFUL_SAMPLE_INTERVAL_US

@@ -3,25 +3,31 @@
 import asyncio
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 import structlog
 
 from gridtwin.client.gateway_addresses import AddressBook
-from gridtwin.client.gateway_channel import LIVE_TIMEOUT_S, MAX_LIVE_AGE_S, SPOOL_DELAY_S, Item, LiveChannel
-from gridtwin.client.gateway_clock import GatewayClock
+from gridtwin.client.gateway_channel import LIVE_TIMEOUT_S, MAX_LIVE_AGE_S, SPOOL_DELAY_S, Item, LiveChannel, Receipt
+from gridtwin.client.gateway_clock import ClockJudge
 from gridtwin.client.gateway_clock_verdicts import ClockStamp
+from gridtwin.client.gateway_cold_segments import ColdSegments
 from gridtwin.client.gateway_link import SslContextSource
 from gridtwin.client.gateway_replay import BacklogSource, ReplayChannel
 from gridtwin.client.gateway_translation import Translation
-from gridtwin.client.spool import Spool
+from gridtwin.client.spool import Location, Spool
 from gridtwin.client.spool_metadata import SENSOR_TABLE_KEY, MetadataWriter
 from gridtwin.client.spool_records import SpoolRecord
+from gridtwin.errors import GridtwinError
 from gridtwin.protocol import gateway as wire
 from gridtwin.protocol.batch import HEADER_SIZE, READING_SIZE, Batch
 
 __all__ = ["BacklogSource", "Callbacks", "Delivery"]
+
+MAX_REACHABLE_SILENCE_S = 2.0
+MAX_SOURCE_LEAD_BYTES = 8 << 20
+"""A backlog source is not read while a reachable partner has this much in memory."""
 
 logger = structlog.get_logger()
 
@@ -31,17 +37,29 @@ class Callbacks:
     on_acknowledged: Callable[[Batch], None] | None
     on_refused: Callable[[Batch, wire.Refusal], None] | None
     on_rejected: Callable[[Batch, wire.Rejection], None] | None
-    on_welcome: Callable[[wire.Welcome], None]
-    create_hello: Callable[[wire.Channel], wire.Hello]
+    on_welcome: Callable[["Delivery", wire.Welcome], None]
+    create_hello: Callable[["Delivery", wire.Channel], wire.Hello]
     create_stamp: Callable[[Batch], ClockStamp]
-    clock: GatewayClock
 
 
 class Delivery:
+    """To one centre."""
+
     def __init__(
-        self, addresses: AddressBook, get_ssl_context: SslContextSource, spool: Spool | None, callbacks: Callbacks
+        self,
+        addresses: AddressBook,
+        get_ssl_context: SslContextSource,
+        spool: Spool | None,
+        callbacks: Callbacks,
+        judge: ClockJudge,
+        metadata_writer: MetadataWriter,
     ) -> None:
-        self.callbacks = callbacks
+        self.callbacks, self.judge, self.metadata_writer = callbacks, judge, metadata_writer
+        self.partner: Delivery | None = None
+        """To the other centre of a pair."""
+        self.restore_id = ""
+        """Of the first Welcome. Without a sensor table, only this shows a node that the wire indices are its own."""
+        self._addresses = addresses
         self.next_tick_s = 0.0
         """Before this time `handle_tick` has nothing urgent to do."""
         self.live = LiveChannel(self, addresses, get_ssl_context)
@@ -53,39 +71,98 @@ class Delivery:
         self.translation: Translation | None = None
         self._held_items: list[Item] = []
         self._spool = spool
-        self.metadata_writer = MetadataWriter()
         self._unspooled: deque[Item] = deque()
         self._spool_task: asyncio.Task[None] | None = None
         self._next_spool_s = 0.0
+        self.cold_segments = ColdSegments(self, spool)
         if spool is not None:
-            callbacks.clock.adopt_boots(spool.boots)
-        for location, stamp in zip(spool.recovered, spool.recovered_stamps, strict=True) if spool else ():
+            judge.adopt_boots(spool.boots)
+            self.enqueue_spooled(zip(spool.recovered, spool.recovered_stamps, strict=True))
+
+    @property
+    def is_connected(self) -> bool:
+        return self.live.link.connection is not None
+
+    @property
+    def is_reachable(self) -> bool:
+        """False also while a connection is open, but carries no responses."""
+        return self.is_connected and self.live.get_silence_s(time.monotonic()) < MAX_REACHABLE_SILENCE_S
+
+    @property
+    def connection_error(self) -> GridtwinError | None:
+        return self.live.link.error
+
+    @property
+    def is_drained(self) -> bool:
+        # Heartbeats do not count: on a slow link one is always in flight.
+        return not self.unacknowledged_reading_count and not self.replay.remaining_reading_count
+
+    @property
+    def expects_acknowledgement(self) -> bool:
+        return bool(self.unacknowledged_count) and self.live.link.is_open
+
+    @property
+    def is_clock_wrong(self) -> bool:
+        return self.judge.is_wrong
+
+    def can_send(self, now_s: float) -> bool:
+        return self.live.can_send(now_s)
+
+    def set_backlog(self, source: BacklogSource | None) -> None:
+        self.replay.source = source
+
+    def make_room(self, max_buffered_bytes: int) -> bool:
+        """Return whether new readings fit. A single centre's batches are never dropped."""
+        return self.buffered_bytes <= max_buffered_bytes
+
+    def list_items(self) -> list[Item]:
+        """Return the unacknowledged batches, except those of `cold_segments`."""
+        live, replay = self.live, self.replay
+        groups = live.in_flight.values(), live.queue, live.undecided_items, replay.in_flight.values(), replay.queue
+        return [item for group in (*groups, self._held_items) for item in group if not item.is_done]
+
+    def enqueue_spooled(self, records: Iterable[tuple[Location, ClockStamp | None]], is_reported: bool = False) -> None:
+        """With `is_reported`, the application has heard of the partner's acknowledgements already."""
+        receipt = Receipt(is_acknowledged=True) if is_reported else None
+        for location, stamp in records:
             self.unacknowledged_count += 1
             self.unacknowledged_reading_count += location.reading_count
-            stamp = stamp or callbacks.clock.create_backlog_stamp()
+            stamp = stamp or self.judge.clock.create_backlog_stamp()
             size = HEADER_SIZE + location.reading_count * READING_SIZE
-            self.replay.enqueue_item(Item(None, location.reading_count, size, 0.0, stamp, location=location))
+            item = Item(None, location.reading_count, size, 0.0, stamp, location=location, receipt=receipt)
+            self.replay.enqueue_item(item)
 
-    def submit_live(self, batch: Batch, stamp: ClockStamp) -> None:
+    def submit_live(self, batch: Batch, stamp: ClockStamp, receipt: Receipt | None = None) -> None:
         now_s = time.monotonic()
-        item, live = self.create_item(batch, now_s, stamp), self.live
+        item, live = self.create_item(batch, now_s, stamp, receipt), self.live
         if live.can_send(now_s):  # Ahead of any queued batch.
             live.write_message(live.encode_if_decided(item, now_s))
         else:
             live.queue.append(item)
             self.next_tick_s = 0.0
 
-    def submit_replay(self, batch: Batch, stamp: ClockStamp) -> None:
-        self.replay.enqueue_item(self.create_item(batch, time.monotonic(), stamp))
+    def submit_replay(self, batch: Batch, stamp: ClockStamp, receipt: Receipt | None = None) -> None:
+        self.replay.enqueue_item(self.create_item(batch, time.monotonic(), stamp, receipt))
+
+    def may_read_source(self) -> bool:
+        partner = self.partner
+        return partner is None or partner.buffered_bytes < MAX_SOURCE_LEAD_BYTES or not partner.is_reachable
+
+    def create_source_item(self, batch: Batch, now_s: float) -> Item:
+        """A backlog source gives each batch once, so the partner gets a copy."""
+        stamp, receipt = self.callbacks.create_stamp(batch), None
+        if self.partner is not None:
+            self.partner.submit_replay(batch, stamp, receipt := Receipt())
+        return self.create_item(batch, now_s, stamp, receipt)
 
     def record_cluster_time(self, time_us: int, requested_at_us: int) -> None:
-        self.callbacks.clock.record_cluster_time(time_us, requested_at_us)
+        self.judge.record_cluster_time(time_us, requested_at_us)
         self.live.requeue_undecided()
         self.live.send_queued(time.monotonic())
         self._save_samples()
 
     def record_dispute(self) -> None:
-        self.callbacks.clock.record_dispute()
+        self.judge.record_dispute()
         self._save_samples()
 
     def _save_samples(self) -> None:
@@ -95,7 +172,7 @@ class Delivery:
 
     def _write_samples(self, is_required: bool = False) -> None:
         assert self._spool is not None
-        self._spool.save_boots(self.callbacks.clock.boots, is_required)
+        self._spool.save_boots(self.judge.boots, is_required)
 
     def set_translation(self, translation: Translation | None) -> bool:
         """Return whether readings were held back. They are replayed, as far as the cluster knows their sensors now."""
@@ -131,21 +208,26 @@ class Delivery:
             live.requeue_undecided()
         if live.queue:
             live.send_queued(now_s)
+        has_replay = replay.source is not None or replay.queue or replay.link.is_open or self.cold_segments.segments
         if live.link.is_open:
             if live.in_flight or live.undecided_items or not live.link.is_settled:
                 live.link.handle_tick(now_s)
-            if live.link.connection is not None and self.callbacks.clock.take_sample_turn():
+            if live.link.connection is not None and self.judge.take_sample_turn():
                 live.link.connection.request_cluster_time()
-            if replay.source is not None or replay.queue or replay.link.is_open:
+            if has_replay:
                 replay.handle_tick(now_s)
         if self._unspooled and self._spool_task is None and now_s >= self._next_spool_s:
             has_sensor_table = not self.metadata_writer.is_pending(SENSOR_TABLE_KEY)  # It defines the wire indices.
+            # Without a connection no acknowledgement is coming, so one sync per SPOOL_DELAY_S takes every batch.
             if has_sensor_table and (items := self._take_unspooled(now_s - SPOOL_DELAY_S)):
+                items += () if self.is_reachable else self._take_unspooled(now_s)
                 self._spool_task = asyncio.create_task(self._spool_in_background(items))
-        has_replay = replay.source is not None or replay.queue or replay.link.is_open
-        if live.link.is_settled and not (live.queue or live.undecided_items or has_replay):
+        if live.link.is_settled and not (live.queue or live.undecided_items or has_replay or replay.queue):
             oldest_s = next(iter(live.in_flight.values())).sent_s if live.in_flight else now_s
             self.next_tick_s = oldest_s + LIVE_TIMEOUT_S  # No batch, sent or not, can time out earlier.
+
+    def open_links(self) -> None:
+        self.live.link.open()
 
     def close_links(self) -> None:
         self.live.link.close()
@@ -166,9 +248,14 @@ class Delivery:
         if items := self._take_unspooled(float("inf")):
             await self._spool_items(items)
 
-    def create_item(self, batch: Batch, now_s: float, stamp: ClockStamp) -> Item:
+    async def wait_until_saved(self) -> None:
+        await self._addresses.writer.wait_until_written()
+        await self.metadata_writer.wait_until_written()
+
+    def create_item(self, batch: Batch, now_s: float, stamp: ClockStamp, receipt: Receipt | None = None) -> Item:
         size = len(batch.body)
         item = Item(batch, size // READING_SIZE, HEADER_SIZE + size, now_s, stamp, batch.token)
+        item.receipt = receipt
         self.buffered_bytes += HEADER_SIZE + size
         self.unacknowledged_count += 1
         self.unacknowledged_reading_count += item.reading_count
@@ -222,6 +309,7 @@ class Delivery:
     async def _spool_in_background(self, items: list[Item]) -> None:
         try:
             await self._spool_items(items)
+            self.cold_segments.unload_queue()
         except Exception as error:
             logger.error("spool_write_failed", error=repr(error))
             self._next_spool_s = time.monotonic() + SPOOL_DELAY_S

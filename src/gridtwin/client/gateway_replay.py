@@ -53,7 +53,8 @@ class ReplayChannel(Channel):
     @property
     def remaining_reading_count(self) -> int:
         """Counts an empty batch as one reading, as credits do."""
-        return self._queued_reading_count + (self.source.remaining_reading_count if self.source else 0)
+        spooled_count = self.delivery.cold_segments.reading_count
+        return self._queued_reading_count + spooled_count + (self.source.remaining_reading_count if self.source else 0)
 
     def enqueue_item(self, item: Item) -> None:
         self.queue.append(item)
@@ -65,7 +66,7 @@ class ReplayChannel(Channel):
     def can_send(self, now_s: float) -> bool:
         while self.queue and self.queue[0].is_done:
             self.queue.popleft()
-        judge_stamp = self.delivery.callbacks.clock.judge_stamp
+        judge_stamp = self.delivery.judge.judge_stamp
         return super().can_send(now_s) and not (self.queue and judge_stamp(self.queue[0].stamp).is_undecided)
 
     def discount_item(self, item: Item) -> None:
@@ -133,7 +134,7 @@ class ReplayChannel(Channel):
             if (item := self._take_item(min(self._credit, int(free_bytes) // READING_SIZE), now_s)) is None:
                 self._credit = 0
                 break
-            if (verdict := self.delivery.callbacks.clock.judge_stamp(item.stamp)).is_undecided:
+            if (verdict := self.delivery.judge.judge_stamp(item.stamp)).is_undecided:
                 self.enqueue_item(item)
                 break
             messages.append(self.encode_item(item, verdict, now_s))
@@ -144,7 +145,7 @@ class ReplayChannel(Channel):
         self.write_message(b"".join(messages))
 
     def _take_item(self, credit: int, now_s: float) -> Item | None:
-        while self.queue:
+        while self.queue or self.delivery.cold_segments.load_oldest():
             item = self.queue.popleft()
             if not item.is_done:
                 self.discount_item(item)
@@ -156,9 +157,10 @@ class ReplayChannel(Channel):
                     self.enqueue_item(item)
                     self.retry_time_s = now_s + SPOOL_DELAY_S
                     return None
-        batch = self.source.read_batch(min(credit, MAX_READING_COUNT)) if self.source else None
-        if batch is None:
+        if self.source is None or not self.delivery.may_read_source():
+            return None
+        if (batch := self.source.read_batch(min(credit, MAX_READING_COUNT))) is None:
             return None
         for name in ("base_time_us", "reported_from_us", "reported_until_us"):
             setattr(batch, name, convert_time_us(name, getattr(batch, name)))
-        return self.delivery.create_item(batch, now_s, self.delivery.callbacks.create_stamp(batch))
+        return self.delivery.create_source_item(batch, now_s)

@@ -1,6 +1,7 @@
 """Translates a gateway's wire indices for a cluster whose sensor table is no successor of the gateway's.
 
-That is the case after the restore of a backup that precedes a change of the gateway's sensors.
+That is the case after the restore of a backup that precedes a change of the gateway's sensors, and while one
+centre of a pair lacks such a change.
 """
 
 import numpy as np
@@ -19,6 +20,7 @@ class Translation:
     """
 
     def __init__(self, own: SensorTable, cluster: SensorTable, keeps_indices: bool) -> None:
+        self.cluster = cluster
         self.cluster_hashes = cluster.compute_hash(), hash_definitions(cluster.definitions)
         targets = _match_entries(own, cluster)
         if keeps_indices:

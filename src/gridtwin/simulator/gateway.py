@@ -21,7 +21,7 @@ class NoncompliantClient(GatewayClient):
     """Can override the flow control that GatewayClient implements."""
 
     def cancel_retry_delay(self) -> None:
-        for channel in (self._delivery.live, self._delivery.replay):
+        for channel in (item for delivery in self._deliveries.values() for item in (delivery.live, delivery.replay)):
             channel.retry_time_s = 0.0
             if channel.link.connection is not None:
                 channel.link.connection.retry_time_s = 0.0
@@ -29,11 +29,12 @@ class NoncompliantClient(GatewayClient):
     def restart_reported_interval(self, time_us: int) -> None:
         """Forget the intervals that were reported, as a restarted program does."""
         self._advance_time()
-        self._reported_until_us = time_us
+        self._claims.reported_until_us = time_us
 
     def grant_own_credit(self, reading_count: int) -> None:
-        if self._delivery.replay.link.connection is not None:
-            self._delivery.replay.handle_control(wire.Credit(reading_count))
+        for delivery in self._deliveries.values():
+            if delivery.replay.link.connection is not None:
+                delivery.replay.handle_control(wire.Credit(reading_count))
 
 
 class GeneratedBacklog:
