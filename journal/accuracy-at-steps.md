@@ -3,7 +3,7 @@
 ## Problem
 
 After [the change of scheduling](attempt-scheduling.md), single scaled-down runs had an `error_ratio` of 1.4 to 2.05, and one a `faulted_area_error_ratio` of 8.5.
-The suspect was the version exactly at a step. It has a fault (E40), but that is not what raised the ratios in the runs below.
+The suspect was the version exactly at a step. It had a fault (E40), but that is not what raised the ratios in the runs below.
 
 ## The high ratios are single voltages (E41)
 
@@ -25,7 +25,7 @@ in 3.2 and 4.0% of the versions at intervals of 50 ms (seeds 1 and 2), and in 3.
 
 Making the tap wait for a second reading was not tried. It would delay real taps, and needs the generated instances to judge.
 
-## Sigmas at the time of a step are too narrow (E40)
+## Sigmas at the time of a step were too narrow (E40)
 
 In that version no periodic reading shows the step. The [lag term](sigma-calibration.md) is a mean over time, plus a multiple of the movement that has been seen, and here the least has been seen.
 Percent of all published values beyond 3 sigma, in replays without exemptions (`python -m benchmarks.replay.step_versions`); the target is 1:
@@ -41,8 +41,32 @@ The excess is in angles and flows. No such version had a false value that is not
 
 - **Counting the newest change a second time** (`experiments/newest_change_variance.patch`) lost. It gains about a tenth, and puts up to 0.8 points more of all values within one sigma, where 76% are the limit.
   The worst versions hardly improve (5.5 to 5.3%).
-- **A factor for these versions alone** is the next thing to try. In the second row, sigmas 1.15 times as wide give 0.89%, and 1.3 times 0.58%, but then 82% are within one sigma.
-  An area far from the step cannot recognize such a version, so the sequencer would have to say so in `RunAttempt`.
+- **A factor for these versions alone** was not built. In the second row, sigmas 1.15 times as wide give 0.89%, and 1.3 times 0.58%, but then 82% are within one sigma.
+  It would also need the sequencer's word, and would treat a single step like a group of fifty.
+
+### The fix: the lag term follows the grid's pending steps
+
+At full size the excess is larger: 7% of the angles and 1.4% of the active flows. The lag term is the time average of an error that jumps at each group of steps and then decays.
+A distant area's readings show nothing, but the whole grid's do. So each area counts its readings that stepped in the last 4.5 s, weighted by `exp(-age / (0.3 * mean reading age))`,
+and sends that count and its time average in its summary. Their ratio over the grid, from 1 to 6, scales the lag term. It is about 3 at a group of steps and 1 with independent steps or none.
+It needs no message, no state besides the facts, and nothing from the sequencer.
+
+Percent beyond 3 sigma / within 1 sigma, in full-size replays of 11 s with the sequencer's as-of times. The options were evaluated on stored errors of the first two rows.
+
+| | At a step, before | After | Other versions, before | After |
+|---|---|---|---|---|
+| `storm.toml`, seed 7401 | 1.39 / 70.5 | 0.59 / 76.6 | 0.40 / 76.4 | 0.24 / 78.0 |
+| `normal.toml`, seed 7402 | 0.79 / 69.7 | 0.43 / 74.2 | 0.38 / 72.2 | 0.31 / 73.5 |
+| `storm.toml`, seed 7403, held out | | 0.56 / 75.0 | | 0.18 / 75.5 |
+
+| Option that lost, at a step of the storm | Result |
+|---|---|
+| More variance for the flows of areas that have stepped | 1.21%: most of the excess is far from any step |
+| A term in the pending steps that does not scale with the measured volatility | 0.60%, and the best for angles (1.0%), but its gain of 500 variances belongs to one grid |
+| Also a ratio below 1 between the groups | The same tails, and 1.6 points fewer within one sigma. It would shrink the term for a drift without steps |
+| A decay over 0.5 of the mean age | 0.72 to 0.83% |
+
+The worst single version still has 1.6 and 2.6%, at the largest trips. E41 is of another kind, a choice between explanations, and stays open.
 
 ## The scheduling's tests against those that they replaced
 

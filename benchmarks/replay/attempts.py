@@ -5,7 +5,7 @@
 
 All workers share one core, and each has a virtual clock that only its own CPU time and the arrival of messages advance.
 So the critical path is that of workers on their own cores, with messages that take no time. A recording is a
-pickle, so run only your own, and record again after a change of the model's classes.
+pickle, so run only your own.
 """
 
 from gridtwin.runtime.process import configure_environment, retain_freed_memory
@@ -35,6 +35,11 @@ from gridtwin.estimation.boundary.placement import assign_areas  # noqa: E402
 from gridtwin.estimation.compilation import interpret_stages  # noqa: E402
 from gridtwin.estimation.estimator import Estimator  # noqa: E402
 from gridtwin.model.state import concatenate_states  # noqa: E402
+from gridtwin.model.storage import load_system, save_system  # noqa: E402
+
+
+def get_model_path(path):
+    return path.with_name(f"{path.name}.model")
 
 
 def record_frames(path, arguments):
@@ -48,7 +53,8 @@ def record_frames(path, arguments):
 
     workers.run_attempt = run_recorded
     asyncio.run(replay.run())
-    path.write_bytes(pickle.dumps((replay.simulation.system, replay.simulation.measurement_start_us, attempts)))
+    save_system(replay.simulation.system, get_model_path(path))
+    path.write_bytes(pickle.dumps((replay.simulation.measurement_start_us, attempts)))
 
 
 class _Wait:
@@ -131,7 +137,7 @@ def compare_cells(cells, reference):
 
 
 def replay_frames(options):
-    system, start_us, attempts = pickle.loads(options.path.read_bytes())
+    system, (start_us, attempts) = load_system(get_model_path(options.path)), pickle.loads(options.path.read_bytes())
     estimators = [Estimator(system) for _ in range(options.worker_count)]
     area_worker, profile = assign_areas(system.partition, options.worker_count), cProfile.Profile()
     for index, estimator in enumerate(estimators):

@@ -17,6 +17,7 @@ from gridtwin.estimation.explanations.explainer import Budget
 from gridtwin.estimation.explanations.model_errors import LEVEL_COUNT, choose_model_sigma
 from gridtwin.estimation.explanations.region import RegionBuilder
 from gridtwin.estimation.idleness import IdleStates
+from gridtwin.estimation.measurements.lag import compute_step_ratio
 from gridtwin.estimation.network.islands import resolve_islands
 from gridtwin.estimation.network.layout import (
     BOTH_CLOSED,
@@ -53,6 +54,7 @@ SUMMARY_DTYPE = np.dtype(
         ("is_silent", "i1"),
         ("has_frame", "?"),
         ("model_costs", "<f4", LEVEL_COUNT),
+        ("step_counts", "<f4", 2),
     ]
 )
 _SUMMARY_BYTES = np.dtype((np.void, SUMMARY_DTYPE.itemsize))
@@ -293,7 +295,9 @@ class Estimator:
             np.zeros(breaker_count, BREAKER_DTYPE),
         )
         bus = branch = breaker = 0
+        step_ratio = compute_step_ratio(self._summaries["step_counts"])
         for area in areas:
+            area.tables.step_ratio = step_ratio
             bus_count, branch_count, breaker_count = area.row_counts
             own_buses = slice(bus, bus + bus_count)
             own_branches, own_breakers = (
@@ -395,6 +399,7 @@ class Estimator:
         rows["is_cold"], rows["is_silent"] = [area.is_cold for area in areas], [area.is_silent for area in areas]
         rows["has_frame"] = [area.inputs.has_frame for area in areas]
         rows["model_costs"] = [area.explainer.model_costs for area in areas]
+        rows["step_counts"] = [(area.tables.pending_step_count, area.tables.mean_step_count) for area in areas]
         request = b"" if self._searches is None else self._searches.create_request()
         shared = _REQUEST_SIZE.pack(len(request)) + request + rows.tobytes()
         private: dict[int, bytes] = {}

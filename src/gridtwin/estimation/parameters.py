@@ -429,6 +429,13 @@ AREA_NOISE_MARGIN = 0.1
 VOLATILITY_TIME_S = 5.0
 INTERVAL_GAIN = 1.2
 """Fitted, with the gains above."""
+STEP_DECAY_AGE_RATIO = 0.3
+"""Fitted: the squared error that a step leaves decays over this share of the readings' mean age."""
+STEP_GAINS = (1.0, 0.7, 0.7)
+MAX_STEP_RATIO = 6.0
+MIN_STEP_COUNT = 0.1
+"""Fitted: the share of each lag term that is proportional to the grid's pending steps; the limit of their ratio to its
+time average; and the count for each area that is added to both, so that noise alone leaves the ratio at 1."""
 PROMPT_AGE_S = 1.2
 """Derived: the mean age of readings that are reported every 2 s and flushed promptly, with a margin of 0.2 s."""
 SLOW_LIMIT_GAIN_PER_S = 30.0

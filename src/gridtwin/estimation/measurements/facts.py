@@ -16,6 +16,7 @@ from gridtwin.estimation.parameters import (
     EVENT_SPREAD_US,
     FULL_SCALE_SIGMAS,
     MIN_ACTIVITY,
+    STEP_DECAY_AGE_RATIO,
     STEP_MEMORY_US,
     STEP_SIGMAS,
     TRANSFORMATION_SIGMAS,
@@ -50,6 +51,7 @@ def record_facts(
     or returned a discarded one to its estimate; and whether the latest alignment has not predicted a step.
     """
     step_time_us, has_returned, is_unpredicted, step_count = 0, False, False, 0
+    pending_count, decay_time_s = 0.0, STEP_DECAY_AGE_RATIO * tables.reading_age_s[0] + 1e-3
     for index in range(len(quantity_map)):
         quantity, target = quantities[index], quantity_map[index]
         fact = tables.facts[target.row]
@@ -95,7 +97,11 @@ def record_facts(
         fact.span_us = quantity.oldest_age_us - quantity.newest_age_us
         fact.oldest_age_us, fact.fingerprint, fact.flags = quantity.oldest_age_us, quantity.fingerprint, quantity.flags
         step_time_us = max(step_time_us, fact.step_time_us)
-        step_count += as_of_us - fact.step_time_us < EARLIER_FRAME_AGE_US
+        if as_of_us - fact.step_time_us < EARLIER_FRAME_AGE_US:
+            step_count += 1
+            pending_count += math.exp(-1e-6 * max(as_of_us - fact.step_time_us, 0) / decay_time_s)
+    tables.pending_step_count = pending_count
+    tables.mean_step_count = step_count * decay_time_s / (1e-6 * EARLIER_FRAME_AGE_US)
     for gateway in range(len(gateway_age_us)):
         tables.reported_times_us[gateway] = as_of_us - gateway_age_us[gateway]
     tables.activity[0] = min(step_count / (BUSY_STEP_SHARE * len(quantity_map) + 1), 1.0)

@@ -4,12 +4,16 @@ A change that moves each sensor by less than its reporting threshold reaches the
 periodically. That error is common to redundant sensors, so the WLS variance does not contain it. An estimate that
 follows its true value with a delay T is wrong by T times its rate of change, which is measured here from successive
 estimates. On a steady grid, or with fresh readings, the term vanishes. See journal/sigma-calibration.md.
+
+That is a time average. Where steps come in groups, the error is largest at their time, also in distant areas whose
+readings show no step. So the term follows the whole grid's pending steps. See journal/accuracy-at-steps.md.
 """
 
 import math
 
 import numpy as np
 
+from gridtwin.arrays import FloatArray
 from gridtwin.estimation.compilation import compile_entry, compile_inline
 from gridtwin.estimation.measurements.readings import AVERAGE_TIME_S, REPORTED_CHANGE_SIGMAS, is_determined
 from gridtwin.estimation.network.layout import Tables
@@ -24,6 +28,8 @@ from gridtwin.estimation.parameters import (
     MAX_AREA_RATIOS,
     MAX_LAG_SIGMAS,
     MAX_MISFIT_FACTOR,
+    MAX_STEP_RATIO,
+    MIN_STEP_COUNT,
     MISFIT_GAINS,
     MISFIT_MARGIN_SIGMAS,
     NOISE_MARGINS,
@@ -32,11 +38,18 @@ from gridtwin.estimation.parameters import (
     SILENCE_GAIN_PER_S2,
     SLOW_LIMIT_GAIN_PER_S,
     SLOW_VARIANCE_GAIN_PER_S,
+    STEP_GAINS,
     TYPICAL_VOLTAGE_SIGMA,
     VOLATILITY_GAINS_PER_S,
     VOLATILITY_TIME_S,
 )
 from gridtwin.model.state import State
+
+
+def compute_step_ratio(step_counts: FloatArray) -> float:
+    """Return `Tables.step_ratio` from each area's `pending_step_count` and `mean_step_count`."""
+    pending_count, mean_count = step_counts.mean(axis=0).tolist()
+    return float(min(max((pending_count + MIN_STEP_COUNT) / (mean_count + MIN_STEP_COUNT), 1.0), MAX_STEP_RATIO))
 
 
 def adopt_sigmas(tables: Tables, state: State, base_mva: float) -> None:
@@ -99,10 +112,11 @@ def _update_trends(tables: Tables, indices: range, kind: int, gains: tuple[float
 
 
 @compile_inline
-def _widen_trends(tables: Tables, indices: range, area_gain: float, factor: float, min_sigma: float) -> None:
+def _widen_trends(tables: Tables, indices: range, gains: tuple[float, float, float], min_sigma: float) -> None:
+    area_gain, step_factor, factor = gains
     for index in indices:
         variance, trend = tables.rows[np.uint64(index)].variance, tables.trends[np.uint64(index)]
-        lag_variance = factor * (variance + (trend.lag_variance + area_gain * variance)) - variance
+        lag_variance = factor * (variance + step_factor * (trend.lag_variance + area_gain * variance)) - variance
         trend.lag_variance = min(lag_variance, (MAX_LAG_SIGMAS * max(trend.sensor_sigma, min_sigma)) ** 2)
 
 
@@ -136,4 +150,5 @@ def update_lag_variances(
         factor += SLOW_VARIANCE_GAIN_PER_S * max(age_s - PROMPT_AGE_S, 0.0) * (kind != 1 and history_s > 0)
         factor += SILENCE_GAIN_PER_S2 * silence_s**2
         min_sigma = math.inf if group == 0 else TYPICAL_VOLTAGE_SIGMA if group == 1 else tables.typical_sigma
-        _widen_trends(tables, indices, area_gain, factor * (1 + fault_factor), min_sigma)
+        step_factor = 1 + STEP_GAINS[kind] * (tables.step_ratio - 1)
+        _widen_trends(tables, indices, (area_gain, step_factor, factor * (1 + fault_factor)), min_sigma)

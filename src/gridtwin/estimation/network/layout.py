@@ -423,6 +423,12 @@ class Tables(Struct):
     """Each row's value at `point`."""
     estimates: FloatArray
     """Each row's value at `estimate_point`."""
+    pending_step_count: float = 0.0
+    """The readings that have stepped, each weighted by the share of periodic readings that still precede its step."""
+    mean_step_count: float = 0.0
+    """The time average of `pending_step_count`."""
+    step_ratio: float = 1.0
+    """The ratio of those two counts in the whole grid."""
 
 
 @define_struct
