@@ -86,6 +86,7 @@ def create_files(options, directory):
     for index in range(options.devices):
         text += f'[[devices]]\nname = "d{index}"\nprotocol = "{options.protocol}"\nhost = "127.0.0.1"\n'
         text += f"port = {FIRST_PORT + index}\nmax_unchanged_s = inf\n"
+        text += "sync_events = false\n" if options.no_sync else ""
         text += f"poll_interval_s = {options.points / options.rate}\n" if options.protocol == "dnp3" else ""
     (directory / "gateway.toml").write_text(text)
     return config_path, directory / "gateway.toml"
@@ -271,6 +272,7 @@ def main():
     parser.add_argument("--flush", type=float, default=0.1, help="flush_interval_s")
     parser.add_argument("--duration", type=float, default=18)
     parser.add_argument("--latency", action="store_true", help="needs at least as many devices as gateways")
+    parser.add_argument("--no-sync", action="store_true", help="sync_events = false")
     parser.add_argument("--profile", action="store_true")
     options = parser.parse_args()
     structlog.configure(wrapper_class=structlog.make_filtering_bound_logger("error"))

@@ -2,8 +2,11 @@
 
 import asyncio
 import contextlib
+import errno
+import os
 import re
 import sys
+import threading
 
 import numpy as np
 import pytest
@@ -11,6 +14,7 @@ from cryptography import x509
 from prometheus_client import generate_latest
 
 from gridtwin.connectors.config import GatewayConfig, Iec104Device
+from gridtwin.connectors.link import TICK_INTERVAL_S
 from gridtwin.connectors.metrics import ServiceCollector
 from gridtwin.connectors.point_list import parse_point_list
 from gridtwin.connectors.service import GatewayService
@@ -122,6 +126,53 @@ async def test_an_event_that_the_device_has_handed_over_outlasts_a_crash(shard, 
     readings = shard.read_readings("cb-change")
     trusted = readings[(readings["value"] == OPEN) & (readings["quality"] == 0)]
     assert trusted["event_time_us"].tolist() == [trip_us // 1000 * 1000]
+
+
+@pytest.fixture
+def sync_gate(monkeypatch):
+    """The event log's syncs wait until the gate is set, and then raise its `error`, if any."""
+    gate, fdatasync = threading.Event(), os.fdatasync
+    gate.error = None
+
+    def sync_file(descriptor):
+        if os.readlink(f"/proc/self/fd/{descriptor}").endswith(".events"):
+            gate.wait()
+            if gate.error:
+                raise gate.error
+        fdatasync(descriptor)
+
+    monkeypatch.setattr(os, "fdatasync", sync_file)
+    gate.set()
+    yield gate
+    gate.set()
+
+
+async def test_an_event_is_acknowledged_only_after_its_sync(shard, sync_gate):
+    async with run_front_end(shard) as (_, outstation):
+        await wait_for_position(shard, "cb-change", CLOSED)
+        await wait_until(lambda: outstation._acknowledged_count == outstation._sent_count)
+        sync_gate.clear()
+        set_position(outstation, 1, OPEN)
+        sent_count = outstation._sent_count
+        await wait_until(lambda: OPEN in shard.read_values("cb-change"))
+        await asyncio.sleep(2 * TICK_INTERVAL_S)
+        assert outstation._acknowledged_count < sent_count
+        await wait_for_position(shard, "cb-second", None)  # The device may be holding back later events.
+        sync_gate.set()
+        await wait_for_position(shard, "cb-second", CLOSED)
+        set_position(outstation, 1, CLOSED)
+        sent_count = outstation._sent_count
+        await wait_until(lambda: outstation._acknowledged_count >= sent_count)
+
+
+async def test_a_failed_sync_ends_the_connection_without_an_acknowledgement(shard, sync_gate):
+    async with run_front_end(shard) as (service, outstation):
+        await wait_for_position(shard, "cb-change", CLOSED)
+        sync_gate.error = OSError(errno.EIO, "I/O error")
+        set_position(outstation, 1, OPEN)
+        await wait_until(lambda: "cannot be saved" in service.readers[0].link.error)
+        sync_gate.error = None
+        await wait_for_position(shard, "cb-change", OPEN)
 
 
 async def test_a_sensor_of_another_gateway_is_refused_at_the_start(shard):

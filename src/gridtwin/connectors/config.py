@@ -63,6 +63,8 @@ class PolledDevice(Device, frozen=True, kw_only=True):
     """Between two snapshots. The default keeps periodic sensors fresh; on-change sensors need one every 30 s."""
     time_zone: Text = "UTC"
     use_device_time: bool = True
+    sync_events: bool = True
+    """With False, a link's rate does not depend on the disk, and a power loss can lose about a second of its events."""
 
     def get_time_zone(self) -> str:
         return self.time_zone

@@ -3,6 +3,7 @@
 import asyncio
 import random
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import cast
 
 import structlog
@@ -32,6 +33,8 @@ class Link(asyncio.Protocol):
         self.failure_count = self.skipped_count = 0
         self.is_suspended = False
         """No connection is opened meanwhile, so that the device buffers its events."""
+        self.call_when_synced: Callable[[Callable[[OSError | None], None]], None] = lambda callback: callback(None)
+        """Delays all output, so a disk that stalls also stops the probes, and the link's timeout voids its points."""
         self._stations, self._sink, self._on_tick = stations, sink, on_tick
         self._transport: asyncio.Transport | None = None
         self._timer: asyncio.TimerHandle | None = None
@@ -119,11 +122,20 @@ class Link(asyncio.Protocol):
             self._handle_error(error)
 
     def _send_output(self, session: Session) -> None:
-        assert self._transport is not None
-        if self._transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
-            raise DeviceError("the device does not read its connection")
-        self._transport.write(bytes(session.output))
+        output = bytes(session.output)
         session.output.clear()
+        self.call_when_synced(partial(self._write_output, session, output))
+
+    def _write_output(self, session: Session, output: bytes, sync_error: OSError | None) -> None:
+        assert self._transport is not None
+        if session is not self.session or self._transport.is_closing():
+            return
+        if sync_error is not None:
+            self.disconnect(f"its events cannot be saved in spool_directory: {sync_error}")
+        elif self._transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
+            self.disconnect("the device does not read its connection")
+        else:
+            self._transport.write(output)
 
     def _handle_error(self, error: Exception) -> None:
         """Even a bug in a session must not leave its points trusted."""

@@ -5,6 +5,7 @@ import contextlib
 import signal
 import time
 from collections.abc import AsyncIterator, Callable, Mapping
+from functools import partial
 from pathlib import Path
 from typing import Any
 from urllib.parse import quote
@@ -190,7 +191,7 @@ class GatewayService:
         try:
             await self._start_gateways()
             if (event_log := self._recover_events()) is not None:
-                tasks.append(asyncio.create_task(self._release_events(event_log)))
+                tasks += map(asyncio.create_task, (self._release_events(event_log), event_log.sync_on_request()))
             for index, reader in enumerate(self.readers):
                 tasks.append(asyncio.create_task(self._run_link(reader.link, index * LINK_START_INTERVAL_S)))
             yield
@@ -221,6 +222,9 @@ class GatewayService:
         if not (devices := {reader.points.device_id: reader.points for reader in readers}):
             return None
         event_log = EventLog(self._get_spool_path(self._point_list.gateway_ids[0], "events"))  # Its spool is locked.
+        for reader in self.readers:
+            if isinstance(reader.link.device, PolledDevice) and reader.link.device.sync_events:
+                reader.link.call_when_synced = partial(event_log.call_when_synced, reader.points.device_id)
         for points in devices.values():
             points.event_log = event_log
             points.declare_loss(ALL_STATIONS, Quality.COMMUNICATION_LOST, 0)
