@@ -59,10 +59,23 @@ Six faults under default settings were found in the rules, each with a test that
 | A crash lost events that the device had discarded | `event_log.py`: a memory-mapped ring buffer, written before the acknowledgement and replayed as buffered events | Acknowledging later limits the rate (above); a `write` for each read can block the loop |
 
 The first fix has a cost (D1): a front end with one station and gateway that is already frozen when the gateway starts, or has only values with deadbands,
-sends the same bytes as a steady outstation. `max_unchanged_s` selects the strict rule. A power loss can still lose events (D2): only a sync before
-each acknowledgement prevents that, and the window of 12 frames would then wait for the disk.
+sends the same bytes as a steady outstation. `max_unchanged_s` selects the strict rule.
 
-With the event log, on a busy machine: IEC 104 (`--points 50000`) 1,320,000 points per CPU second, C37.118 1,600,000 and DNP3 147,000. With 500 devices
+A power loss could still lose events, because the log was not synced. Now all output to a device waits until its events are, and one sync in a thread serves every
+device. Probes wait too: a stalled disk would otherwise close the device's window while the link still looked alive, and its breakers stayed trusted. Records have 64 bytes
+instead of 40, so that none crosses a sector. One run each, on a busy machine, with 500,000 events a second offered in messages of 16 and k = 12:
+
+| Devices | Sync | Acknowledged per second | Per CPU second |
+|---|---|---|---|
+| 1 | No | 506,000 | 1,290,000 |
+| 1 | Yes | 125,000, nearly all late and so not trusted | 282,000 |
+| 10 | No | 500,000 | 1,350,000 |
+| 10 | Yes | 500,000 | 760,000 |
+
+The sync is the default, since the loss is silent and the limit is not. `sync_events = false` keeps the other design. Acknowledging after a bounded wait was not built:
+it would limit the rate on a slow disk, and lose events there too.
+
+With the event log and no sync, on a busy machine: IEC 104 (`--points 50000`) 1,320,000 points per CPU second, C37.118 1,600,000 and DNP3 147,000. With 500 devices
 and 500 gateways at the default flush interval, three runs took 0.82, 0.82 and 0.89 cores and added 1.0, 0.9 and 90 ms at p99, so that target is not met reliably.
 The benchmark's default of 10,000 points repeats each IEC 104 time, and those samples count as unchanged.
 Of 70 variants of a point list and 29 of a configuration, none was misread; each rejection named its cause.

@@ -92,6 +92,9 @@ readings on either side of a closed tie still support each other.
 | Let any idle meter show an opening | A silent gateway's last zero kept a restored bus dead. The meter's own bus must be published |
 | Give the path the age of its reading too | Not built: under slow scans every such bus would vanish briefly in each scan |
 
+In six replays of the scaled-down scenario, the share of unknown energizations rose by 0.2 to 0.5 points, from about 11%, and the longest wrong one fell in one (2.9 to 2.2 s).
+Those replays never had the violation, and seed 4's false voltage for 1.2 s remains.
+
 **The false flow** reproduced once two conditions were added to the ring: charging too small to locate the opening, and searches that do not finish. Both ends then have free
 flows, the meter leaves no residual, and only the search that the step had requested would have noticed. An opening now becomes unconfirmed when a free end's meter shows a flow,
 by the rule that already applied to discounted readings, and that requests a search. Five of six cases in `test_supply_paths.py` had a false flow 8 s after the closing; none has now.
