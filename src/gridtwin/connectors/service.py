@@ -187,7 +187,8 @@ class GatewayService:
     @contextlib.asynccontextmanager
     async def run(self) -> AsyncIterator[None]:
         """Read the devices while the context lasts. At its end every point is voided, and the rest is spooled."""
-        tasks, event_log = [], None
+        tasks: list[asyncio.Task[None]] = []
+        event_log = None
         try:
             await self._start_gateways()
             if (event_log := self._recover_events()) is not None:
