@@ -64,6 +64,7 @@ export const TAB_TITLES = {
   areas: "Areas",
   events: "Events",
   overrides: "Overrides",
+  contingencies: "N-1",
   whatif: "What-if",
   history: "History",
 };

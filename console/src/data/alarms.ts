@@ -19,7 +19,8 @@ export interface Alarm {
     | "breaker_conflict"
     | "loss_of_supply"
     | "silent_gateway"
-    | "unknown_region";
+    | "unknown_region"
+    | "contingency";
   priority: keyof typeof PRIORITY_RANKS;
   state: "unacknowledged" | "acknowledged" | "returned" | "shelved" | "closed";
   element_kind: ElementKind;

@@ -32,6 +32,7 @@ const KIND_TEXTS: Record<Alarm["kind"], string> = {
   loss_of_supply: "loss of supply",
   silent_gateway: "silent gateway",
   unknown_region: "unknown voltages",
+  contingency: "N-1 risk",
 };
 
 /** The date is left out on the present day. */
@@ -40,7 +41,8 @@ function formatAlarmTime(store: Store, time: string): string {
   return `${isToday ? "" : `${time.slice(0, 10)} `}${formatClock(Date.parse(time))}`;
 }
 
-function describeCondition({ kind, worst }: Alarm): string {
+function describeCondition({ kind, worst, cause }: Alarm): string {
+  if (kind === "contingency") return `${KIND_TEXTS[kind]}, simulated. ${cause}`;
   if (!worst) return KIND_TEXTS[kind];
   const unit = kind === "overload" ? "%" : "pu";
   return `${KIND_TEXTS[kind]}, worst ${worst.is_lower_bound ? "at least " : ""}${formatNumber(worst.value, unit, worst.sigma)} ± ${formatSigma(worst.sigma)} ${unit}, ${worst.label}`;

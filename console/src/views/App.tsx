@@ -5,6 +5,7 @@ import { useState } from "preact/hooks";
 import { type Store, type Tab, TAB_TITLES } from "../store";
 import { AlarmPanel } from "./Alarms";
 import { Note, type ViewProps } from "./common";
+import { ContingencyPanel } from "./Contingencies";
 import { Diagram } from "./Diagram";
 import { EventPanel } from "./Events";
 import { AreaPanel, GridPanel } from "./Grid";
@@ -23,6 +24,7 @@ const PANELS: Record<Tab, ComponentType<ViewProps>> = {
   areas: AreaPanel,
   events: EventPanel,
   overrides: OverridePanel,
+  contingencies: ContingencyPanel,
   whatif: WhatIfPanel,
   history: HistoryPanel,
 };

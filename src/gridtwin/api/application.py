@@ -37,6 +37,7 @@ ROUTE_MODULES = (
     "gridtwin.api.routes.alarms",
     "gridtwin.api.routes.history",
     "gridtwin.api.routes.what_if",
+    "gridtwin.api.routes.contingencies",
     "gridtwin.api.routes.session",
     "gridtwin.api.routes.operations",
     "gridtwin.api.routes.console",

@@ -10,6 +10,7 @@ from aiohttp import web
 
 from gridtwin.api import limits
 from gridtwin.api.application import create_application
+from gridtwin.api.contingency_alarms import ContingencyAlarms
 from gridtwin.api.links import register_link_check
 from gridtwin.api.services import Services
 from gridtwin.api.silence import export_silence_metrics
@@ -71,6 +72,7 @@ async def run_node(context: NodeContext) -> None:
         group.create_task(services.run())
         group.create_task(export_silence_metrics(services.heads, services.reader))
         group.create_task(services.alarms.run())
+        group.create_task(ContingencyAlarms(services).run())
         group.create_task(services.audit.run_archiving())
         context.set_ready()
         await services.models.active.prepare()

@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 
 from gridtwin.client.operator_alarms import AlarmClient
+from gridtwin.client.operator_contingencies import ContingencyClient
 from gridtwin.client.operator_history import HistoryClient
 from gridtwin.client.operator_staleness import ExportedState, expire_breakers
 from gridtwin.client.operator_subscription import Subscription
@@ -18,7 +19,7 @@ from gridtwin.protocol import operator as wire
 from gridtwin.protocol.subscription import decode_update
 
 
-class OperatorClient(AlarmClient, HistoryClient, TelemetryClient, WhatIfClient):
+class OperatorClient(AlarmClient, ContingencyClient, HistoryClient, TelemetryClient, WhatIfClient):
     """Reads versions from whichever API node answers, and never returns a lower one as the latest.
 
     async with OperatorClient("clients/viewer.toml") as client, client.subscribe(areas=[0, 1]) as updates:

@@ -102,7 +102,7 @@ class OperatorTransport:
         if self._session is None:
             self._session = aiohttp.ClientSession(
                 connector=aiohttp.TCPConnector(ssl=self._ssl_context or True, limit=0),
-                headers={"Authorization": f"Bearer {self._credential}"},
+                headers={"Authorization": f"Bearer {self._credential}", "User-Agent": "gridtwin"},
                 timeout=aiohttp.ClientTimeout(total=None),
                 middlewares=[self._follow_membership],
             )

@@ -12,7 +12,14 @@ MAX_REASON_LENGTH = 500
 EARLIER_KEY_SUFFIX = "/earlier"
 
 AlarmKind = Literal[
-    "overload", "undervoltage", "overvoltage", "breaker_conflict", "loss_of_supply", "silent_gateway", "unknown_region"
+    "overload",
+    "undervoltage",
+    "overvoltage",
+    "breaker_conflict",
+    "loss_of_supply",
+    "silent_gateway",
+    "unknown_region",
+    "contingency",
 ]
 Priority = Literal["high", "medium", "low"]
 AlarmState = Literal["unacknowledged", "acknowledged", "returned", "shelved", "closed"]

@@ -7,7 +7,9 @@ import msgspec
 
 from gridtwin.protocol.what_if import Action, ElementId, LimitViolation
 
-MAX_LISTED_OUTAGE_COUNT = 10_000
+MAX_LISTED_OUTAGE_COUNT = 2000
+MAX_PAGE_ROW_COUNT = 2000
+STALE_AFTER_S = 900
 
 ElementKind = Literal["branch", "generator"]
 Finding = Literal["no_solution", "limit", "normal_rating", "lost_load"]
@@ -79,9 +81,9 @@ class Contingency(msgspec.Struct, gc=False):
             parts += [f"{self.violation_count - 1} more violations"] * (self.violation_count > 1)
         return ", ".join(parts + [f"{self.lost_load_mw:.1f} MW of load lost"] * (self.lost_load_mw > 0))
 
-    def get_rank(self) -> tuple[int, float, str, int]:
+    def get_rank(self) -> tuple[int, bool, float, str, int]:
         index = len(FINDINGS) if self.finding is None else FINDINGS.index(self.finding)
-        return index, -self.severity, self.kind, self.id
+        return index, not self.is_new, -self.severity, self.kind, self.id
 
 
 class BaseCaseSummary(msgspec.Struct, kw_only=True):
@@ -89,13 +91,15 @@ class BaseCaseSummary(msgspec.Struct, kw_only=True):
     as_of: str | None
     """None for a model's power flow."""
     base_state_sha256: str
+    model_hash: str | None = None
+    """Of the model whose IDs the rows have."""
     outage_count: int
     cannot_answer: str | None = None
     existing_violations: list[LimitViolation] = []
     assumptions: list[str] = []
     warnings: list[str] = []
-    has_unchecked_buses: bool = False
-    """Some buses that may be energized have no voltage in the base case."""
+    unchecked_bus_ids: list[int] = []
+    """They may be energized, but have no voltage in the base case."""
 
 
 class ContingencyReport(BaseCaseSummary, kw_only=True):
@@ -108,24 +112,51 @@ class ContingencyReport(BaseCaseSummary, kw_only=True):
     contingencies: list[Contingency]
     """The worst first."""
 
-    @property
-    def is_finished(self) -> bool:
-        return self.finished_count == self.outage_count
+
+class ContingencyRun(ContingencyReport, kw_only=True):
+    """A report of the cluster. `contingencies` has one page of the rows, and the counts cover all that are finished."""
+
+    id: str | None
+    """None for a run of the continuous analysis."""
+    status: Literal["queued", "running", "done"]
+    """`outage_count` is 0 while it is queued."""
+    age_s: float = 0.0
+    """Of the version."""
+    is_stale: bool = False
+    """The version is over 15 minutes old."""
 
 
-def create_report(summary: BaseCaseSummary, rows: list[Contingency]) -> ContingencyReport:
+class ContingencyStatus(msgspec.Struct):
+    is_enabled: bool
+    finished: ContingencyRun | None
+    running: ContingencyRun | None
+
+
+RowCounts = tuple[dict[str, int], dict[str, int]]
+
+
+def count_rows(rows: list[Contingency]) -> RowCounts:
+    """Return the counts by outcome and by finding."""
     outcome_counts = dict.fromkeys(("secure", "violation", "no_solution"), 0)
     finding_counts: dict[str, int] = dict.fromkeys(FINDINGS, 0)
     for row in rows:
         outcome_counts[row.outcome] += 1
         if row.finding is not None:
             finding_counts[row.finding] += 1
-    is_complete = len(rows) == summary.outage_count and not (summary.cannot_answer or summary.has_unchecked_buses)
-    is_insecure = outcome_counts["secure"] < len(rows)
+    return outcome_counts, finding_counts
+
+
+def create_report(
+    summary: BaseCaseSummary, rows: list[Contingency], counts: RowCounts | None = None
+) -> ContingencyReport:
+    """`counts` cover all finished rows, if `rows` are only some of them."""
+    outcome_counts, finding_counts = counts or count_rows(rows)
+    row_count = sum(outcome_counts.values())
+    is_complete = row_count == summary.outage_count and not (summary.cannot_answer or summary.unchecked_bus_ids)
     return ContingencyReport(
         **msgspec.structs.asdict(summary),
-        verdict="insecure" if is_insecure else "secure" if is_complete else "incomplete",
-        finished_count=len(rows),
+        verdict="insecure" if outcome_counts["secure"] < row_count else "secure" if is_complete else "incomplete",
+        finished_count=row_count,
         outcome_counts=outcome_counts,
         finding_counts=finding_counts,
         contingencies=sorted(rows, key=Contingency.get_rank),

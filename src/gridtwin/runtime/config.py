@@ -122,6 +122,11 @@ class EstimationConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
     """The least by which the as-of time trails the cluster clock. It also waits for gateways that flush often."""
 
 
+class ContingencyConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    cores_per_node: float = 0.25
+    """The CPU that each what-if node may spend on continuous N-1, of which it can use one core. 0 turns it off."""
+
+
 class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """Relative paths are resolved against the configuration file's directory when it is loaded."""
 
@@ -151,6 +156,7 @@ class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omi
     log: LogConfig = LogConfig()
     ingest: IngestConfig = IngestConfig()
     estimation: EstimationConfig = EstimationConfig()
+    contingencies: ContingencyConfig = ContingencyConfig()
 
     @property
     def shard_count(self) -> int:

@@ -127,7 +127,10 @@ SENDER_ROLES: dict[str, tuple[Role, ...]] = {
     "ReviewRequest": ("worker",),
     # Served by what-if nodes.
     "CancelWhatIf": ("api",),
+    "ExchangeShares": ("whatif",),
     "ForgetWhatIf": ("api",),
+    "GetContinuousRuns": ("api",),
+    "GetRequestedRun": ("api",),
     "GetWhatIfProgress": ("api",),
     "ListSwitchedBreakers": ("api",),
     "SubmitWhatIf": ("api",),

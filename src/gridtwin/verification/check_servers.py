@@ -24,14 +24,14 @@ def check_servers(simulation: Simulation, record: ServerRecord, findings: Findin
         if not len(usage):
             findings.add_sum("unmeasured_node_count", 1)
             continue
-        cores, compaction_cores = (
+        cores, background_cores = (
             float(np.ptp(np.interp([start_us, end_us], usage["time_us"], usage[field]))) / duration_s
-            for field in ("cpu_s", "compaction_cpu_s")
+            for field in ("cpu_s", "background_cpu_s")
         )
         peak_gib = memory_gib[node_index].max()
         for key in ("server_cores", f"role_{role}_cores"):
-            findings.add_sum(key, cores - compaction_cores)
-        findings.add_sum("compaction_cores", compaction_cores)
+            findings.add_sum(key, cores - background_cores)
+        findings.add_sum("contingency_cores" if role == "whatif" else "compaction_cores", background_cores)
         findings.add_sum(f"role_{role}_memory_gib", peak_gib)
         findings.add_maximum(f"role_{role}_busiest_node_cores", cores)
         findings.add_maximum("max_node_memory_gib", peak_gib)

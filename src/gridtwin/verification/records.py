@@ -25,7 +25,7 @@ USAGE_DTYPE = np.dtype(
         ("time_us", "<i8"),
         ("node_index", "<i4"),
         ("cpu_s", "<f8"),
-        ("compaction_cpu_s", "<f8"),
+        ("background_cpu_s", "<f8"),  # Of compaction on a log node, and of N-1 on a what-if node.
         ("resident_bytes", "<i8"),
     ]
 )

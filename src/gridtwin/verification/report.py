@@ -164,7 +164,9 @@ def build_report(simulation: Simulation, findings: Findings) -> Report:
     scenario, system, histograms = simulation.scenario, simulation.system, findings.histograms
     figures = {**findings.sums, **findings.maxima}
     duration_s = (simulation.end_us - simulation.measurement_start_us) / 1e6
-    report: Report = dict.fromkeys([*UPPER_TARGETS, *LOWER_TARGETS, "compaction_cores", "backlog_readings_per_s"])
+    report: Report = dict.fromkeys(
+        [*UPPER_TARGETS, *LOWER_TARGETS, "compaction_cores", "contingency_cores", "backlog_readings_per_s"]
+    )
     report |= {
         "bus_count": len(system.grid.buses),
         "sensor_count": len(system.sensors),

@@ -8,6 +8,7 @@ import msgspec
 from aiohttp import hdrs, web
 
 from gridtwin.alarms.table import AlarmTable
+from gridtwin.api.contingency_alarms import select_readable_alarms
 from gridtwin.api.limits import BULK, WRITE
 from gridtwin.api.routing import Call, Parameters, RouteTable
 from gridtwin.errors import InvalidInputError
@@ -40,7 +41,7 @@ async def list_alarms(call: Call, parameters: ListParameters) -> web.StreamRespo
         age_s=age_s,
         stale=age_s is None or age_s > STALE_AFTER_S,
         is_complete=changed is None,
-        alarms=list(table.open.values()) if changed is None else changed,
+        alarms=select_readable_alarms(call.request, list(table.open.values()) if changed is None else changed),
         gaps=[gap for gap in table.gaps if changed is None or gap.revision > (parameters.after or 0)],
     )
     headers: dict[str, str] = {hdrs.CONTENT_TYPE: "application/json"}
@@ -51,7 +52,8 @@ async def list_alarms(call: Call, parameters: ListParameters) -> web.StreamRespo
 async def list_closed_alarms(call: Call, parameters: HistoryParameters) -> AlarmHistory:
     """Return a page of the alarms that have left the list, the most recently closed first."""
     await call.services.alarms.tables.get_head()
-    return await call.services.alarms.store.read_history(parameters.page)
+    history = await call.services.alarms.store.read_history(parameters.page)
+    return AlarmHistory(select_readable_alarms(call.request, history.alarms), history.next_page)
 
 
 async def _commit_command(call: Call, plan: Callable[[AlarmTable], list[Alarm]]) -> list[Alarm]:

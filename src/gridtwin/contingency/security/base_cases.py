@@ -78,6 +78,7 @@ def prepare_version(
     summary = BaseCaseSummary(
         version=version, as_of=format_time(as_of_us), base_state_sha256=hash_state(state), outage_count=len(numbers)
     )
+    summary.model_hash = system.content_hash
     if not (state.buses["label"][:, 0] != Label.UNKNOWN).any():
         summary.cannot_answer, summary.outage_count = "The version has no voltage.", 0
         return PreparedAnalysis(analysis, numbers[:0], summary)
@@ -104,7 +105,7 @@ def _warn_of_unchecked_buses(summary: BaseCaseSummary, base: BaseCase, is_dead: 
             summary.warnings.append(
                 f"{len(ids)} buses, such as {ids[:MAX_NAMED_COUNT]}, {cause}. They are not checked."
             )
-            summary.has_unchecked_buses = True
+            summary.unchecked_bus_ids = summary.unchecked_bus_ids + ids
 
 
 def create_model_state(grid: Grid) -> tuple[System, State]:

@@ -1,0 +1,54 @@
+/** The continuous N-1 analysis. */
+
+import type { Api } from "./api";
+import type { GridModel } from "./model";
+import type { ModelCache } from "./models";
+
+export const MAX_ROW_COUNT = 2000;
+
+export type Finding = "no_solution" | "limit" | "normal_rating" | "lost_load";
+
+export interface Contingency {
+  kind: "branch" | "generator";
+  id: number;
+  finding: Finding | null;
+  lost_load_mw: number;
+  violations: { kind: string; element_id: number; value: number }[];
+  violation_count: number;
+  has_assumed_inputs: boolean;
+  is_new: boolean;
+}
+
+export interface ContingencyRun {
+  version: number;
+  model_hash: string | null;
+  age_s: number;
+  is_stale: boolean;
+  verdict: "secure" | "insecure" | "incomplete";
+  outage_count: number;
+  finished_count: number;
+  finding_counts: Record<Finding, number>;
+  cannot_answer: string | null;
+  existing_violations: unknown[];
+  assumptions: string[];
+  warnings: string[];
+  contingencies: Contingency[];
+}
+
+export interface ModelledRun extends ContingencyRun {
+  /** That of the run's version, whose IDs it has. Absent before its first rows. */
+  model?: GridModel;
+}
+
+export interface ContingencyStatus<Run = ModelledRun> {
+  is_enabled: boolean;
+  finished: Run | null;
+  running: Run | null;
+}
+
+export async function fetchContingencies(api: Api, models: ModelCache, limit: number): Promise<ContingencyStatus> {
+  const status = await api.getJson<ContingencyStatus<ContingencyRun>>("/v1/contingencies", { limit });
+  const addModel = async (run: ContingencyRun | null) =>
+    run && { ...run, model: run.model_hash ? await models.load(run.model_hash) : undefined };
+  return { ...status, finished: await addModel(status.finished), running: await addModel(status.running) };
+}

@@ -1,0 +1,79 @@
+"""Applies each finished run of the continuous N-1 analysis to the alarm list."""
+
+import asyncio
+from typing import TYPE_CHECKING
+
+import structlog
+from aiohttp import hdrs, web
+
+from gridtwin.alarms.contingencies import ContingencyConditions
+from gridtwin.alarms.elements import describe_elements
+from gridtwin.api.reports import describe_model
+from gridtwin.errors import GridtwinError
+from gridtwin.model.system import System
+from gridtwin.protocol.alarms import Alarm
+from gridtwin.protocol.contingencies import MAX_PAGE_ROW_COUNT
+from gridtwin.runtime.status import fetch_node_status, get_release
+from gridtwin.whatif.contingencies.messages import Page
+
+if TYPE_CHECKING:
+    from gridtwin.api.services import Services
+
+POLL_INTERVAL_S = 2.0
+
+logger = structlog.get_logger()
+
+
+def select_readable_alarms(request: web.Request, alarms: list[Alarm]) -> list[Alarm]:
+    """A Python client before release 0.5.0, which has aiohttp's User-Agent, refuses a list with an unknown kind."""
+    is_old_client = " aiohttp/" in request.headers.get(hdrs.USER_AGENT, "")
+    return [alarm for alarm in alarms if alarm.kind != "contingency"] if is_old_client else alarms
+
+
+def describe_conditions(system: System) -> ContingencyConditions:
+    generators, bus_ids = system.grid.generators, system.grid.buses.id
+    generator_bus_ids = dict(zip(generators.id.tolist(), bus_ids[generators.bus_index].tolist(), strict=True))
+    return ContingencyConditions(describe_elements(system, describe_model(system)), generator_bus_ids)
+
+
+class ContingencyAlarms:
+    def __init__(self, services: "Services") -> None:
+        self._services, self._applied_version = services, 0
+        self._conditions: tuple[str, ContingencyConditions] | None = None
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(POLL_INTERVAL_S)
+            try:
+                if self._services.alarms.is_leader:
+                    await self._apply_new_run()
+            except GridtwinError as error:
+                logger.debug("contingency_alarms_delayed", error=str(error))
+
+    async def _is_upgrading(self) -> bool:
+        """An API node of an earlier release could not read a list with these alarms."""
+        context = self._services.context
+        statuses = await asyncio.gather(
+            *(fetch_node_status(node, context.peers) for node in context.config.get_nodes("api"))
+        )
+        return any(item.process is not None and item.process.release != get_release() for item in statuses)
+
+    async def _apply_new_run(self) -> None:
+        services = self._services
+        run = (await services.contingencies.get_status(Page(0, 0), is_for_person=False)).finished
+        if run is None or run.version <= self._applied_version:
+            return
+        row_count, version = run.finding_counts["no_solution"] + run.finding_counts["limit"], run.version
+        if row_count or any(alarm.kind == "contingency" for alarm in services.alarms.store.table.open.values()):
+            page = Page(0, min(row_count, MAX_PAGE_ROW_COUNT))
+            run = (await services.contingencies.get_status(page, is_for_person=False)).finished
+            if run is None or run.version != version or await self._is_upgrading():
+                return
+            system = await services.reader.load_model(await services.reader.get_manifest(version))
+            if self._conditions is None or self._conditions[0] != system.content_hash:
+                self._conditions = system.content_hash, await asyncio.to_thread(describe_conditions, system)
+            conditions, finished = self._conditions[1], run
+            await services.alarms.store.commit_alarms(
+                lambda table: table.plan_conditions(conditions.list_changes(finished, table.open.values()))
+            )
+        self._applied_version = version

@@ -1,0 +1,207 @@
+"""A what-if node's part in N-1 runs: it solves shares within its CPU budget, and exchanges them with its peers."""
+
+import asyncio
+import contextlib
+import math
+import time
+from weakref import WeakKeyDictionary
+
+import msgspec
+import structlog
+
+from gridtwin.contingency.security.base_cases import resolve_outages
+from gridtwin.errors import DataDeletedError, GridtwinError, NotFoundError, UnavailableError
+from gridtwin.model.times import format_time
+from gridtwin.protocol.contingencies import BaseCaseSummary, ContingencyRequest, ContingencyRun, ContingencyStatus
+from gridtwin.runtime.config import NodeConfig
+from gridtwin.runtime.context import NodeContext
+from gridtwin.runtime.jobs import JobProcess
+from gridtwin.runtime.launcher import get_module_command
+from gridtwin.versions.reader import VersionReader
+from gridtwin.whatif.contingencies.messages import (
+    AnalyzeShare,
+    ExchangeShares,
+    GetContinuousRuns,
+    GetRequestedRun,
+    Page,
+    RequestedRunReply,
+    RunUpdate,
+    ShareResult,
+)
+from gridtwin.whatif.contingencies.runs import Run, RunTable
+
+FIRST_RUN_DELAY_S = 15.0
+"""A cluster that has just started has few readings, and little CPU to spare."""
+MIN_RUN_INTERVAL_S = 5.0
+"""From the end of one continuous run to the start of the next."""
+EXCHANGE_INTERVAL_S = 0.5
+PEER_TIMEOUT_S = 5.0
+RETRY_DELAY_S = 1.0
+SHARE_TIMEOUT_S = 600.0
+MAX_FAILURE_COUNT = 3
+"""A share whose process has failed this often in a row is recorded as not solved, so that its run ends."""
+
+logger = structlog.get_logger()
+
+
+class ContingencyService:
+    def __init__(self, context: NodeContext, reader: VersionReader) -> None:
+        self._context, self._reader, self._table = context, reader, RunTable()
+        command = get_module_command("gridtwin.whatif.contingencies.solver_process")
+        self._process = JobProcess("contingency", command, SHARE_TIMEOUT_S)
+        self._jobs: WeakKeyDictionary[Run, AnalyzeShare] = WeakKeyDictionary()
+        self._answering_names: set[str] = set()
+        self._exchanges: dict[str, asyncio.Task[None]] = {}
+        self._has_changed = asyncio.Event()
+        self._first_run_s = time.monotonic() + FIRST_RUN_DELAY_S
+        self._finished_version, self._next_run_s, self._next_share_s = 0, 0.0, 0.0
+        self._cpu_time_s, self._share_count, self._failure_count = 0.0, 0, 0
+        context.server.register(ExchangeShares, self._table.list_updates)
+        context.server.register(GetContinuousRuns, self._get_continuous_runs)
+        context.server.register(GetRequestedRun, self._get_requested_run)
+        context.add_status("contingencies", self._get_status)
+
+    def _get_status(self) -> dict[str, float]:
+        return {"cpu_time_s": self._cpu_time_s, "share_count": self._share_count, "version": self._finished_version}
+
+    async def run(self) -> None:
+        try:
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self._keep_solving())
+                while True:
+                    # Each peer has its own task, so that a paused one delays no other.
+                    for node in self._context.config.get_nodes("whatif"):
+                        task = self._exchanges.get(node.name)
+                        if node.name != self._context.node.name and (task is None or task.done()):
+                            self._exchanges[node.name] = group.create_task(self._exchange_shares(node))
+                    await asyncio.sleep(EXCHANGE_INTERVAL_S)
+        finally:
+            self._process.stop()
+
+    async def _exchange_shares(self, node: NodeConfig) -> None:
+        client = self._context.peers.get(node.rpc_address)
+        try:
+            updates = await client.call(self._table.create_request(), list[RunUpdate], PEER_TIMEOUT_S)
+        except GridtwinError:
+            self._answering_names.discard(node.name)
+            return
+        self._answering_names.add(node.name)
+        if updates:
+            self._table.apply_updates(updates)
+            self._signal_change()
+
+    def _signal_change(self) -> None:
+        if self._table.finished_version != self._finished_version:
+            self._finished_version, self._next_run_s = (
+                self._table.finished_version,
+                time.monotonic() + MIN_RUN_INTERVAL_S,
+            )
+        self._has_changed.set()
+        self._has_changed = asyncio.Event()
+
+    async def _wait_for_change(self, timeout_s: float) -> None:
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._has_changed.wait(), min(timeout_s, SHARE_TIMEOUT_S))
+
+    def _get_continuous_delay_s(self) -> float:
+        if not self._context.config.contingencies.cores_per_node:
+            return math.inf
+        start_s = 0.0 if self._table.running else max(self._first_run_s, self._next_run_s)
+        return max(start_s, self._next_share_s) - time.monotonic()
+
+    async def _keep_solving(self) -> None:
+        """The continuous run gets its budget, and requested runs get the rest of one core."""
+        was_continuous = False
+        while True:
+            requested, delay_s = self._table.list_open_requests(), self._get_continuous_delay_s()
+            was_continuous = delay_s <= 0 and not (requested and was_continuous)
+            try:
+                if was_continuous:
+                    await self._advance_continuous_run()
+                elif requested:
+                    await self._solve_share(requested[0])
+                else:
+                    await self._wait_for_change(delay_s)
+            except GridtwinError as error:
+                logger.info("contingency_share_delayed", error=str(error))
+                await asyncio.sleep(RETRY_DELAY_S)
+
+    async def _advance_continuous_run(self) -> None:
+        if self._table.running is None:
+            self._next_run_s = time.monotonic() + MIN_RUN_INTERVAL_S
+            version = (await self._reader.get_head()).version
+            if version > self._table.finished_version:
+                self._table.start_run(ContingencyRequest(version), is_continuous=True)
+        if (run := self._table.running) is not None:
+            started_at_s, cpu_time_s = time.monotonic(), await self._solve_share(run)
+            self._next_share_s = started_at_s + cpu_time_s / self._context.config.contingencies.cores_per_node
+
+    async def _create_job(self, run: Run) -> AnalyzeShare:
+        """The model is loaded for every share, which keeps its files."""
+        manifest = await self._reader.get_manifest(run.version)
+        system = await self._reader.load_model(manifest)
+        model = self._context.models.locate_model(system)
+        if run not in self._jobs:
+            records = await self._reader.read_areas(manifest, range(system.partition.area_count))
+            areas = [record.keyframe for record in records], [record.delta for record in records]
+            self._jobs[run] = AnalyzeShare(run.request, 0, model, manifest.as_of_us, *areas)
+        names = sorted({*self._answering_names, self._context.node.name})
+        index = 0 if run.is_finished else run.choose_share(names.index(self._context.node.name), len(names))
+        return msgspec.structs.replace(self._jobs[run], share_index=index, model=model)
+
+    async def _solve_share(self, run: Run) -> float:
+        """Return the CPU time that it took."""
+        try:
+            job = await self._create_job(run)
+        except (NotFoundError, DataDeletedError):
+            self._table.drop_run(run)
+            raise
+        try:
+            result, failure = msgspec.msgpack.decode(await self._process.run_job(job), type=ShareResult), None
+        except GridtwinError as error:
+            self._failure_count += 1
+            if isinstance(error, UnavailableError) and self._failure_count < MAX_FAILURE_COUNT:
+                raise
+            logger.warning("contingency_share_failed", version=run.version, share=job.share_index, error=str(error))
+            summary = BaseCaseSummary(
+                version=run.version,
+                as_of=format_time(job.as_of_us),
+                base_state_sha256="",
+                outage_count=0,
+                cannot_answer="The base case could not be prepared.",
+            )
+            result, failure = ShareResult(summary, [], RETRY_DELAY_S), str(error)
+        self._cpu_time_s, self._share_count, self._failure_count = (
+            self._cpu_time_s + result.cpu_time_s,
+            self._share_count + 1,
+            0,
+        )
+        self._table.add_share(run, job.share_index, result.summary, result.rows, failure)
+        if run.is_finished:
+            self._jobs.pop(run, None)
+        self._signal_change()
+        return result.cpu_time_s
+
+    async def _describe_run(self, run: Run | None, page: Page) -> ContingencyRun | None:
+        if run is None:
+            return None
+        return run.describe_run(page, 0 if run.summary else (await self._reader.get_manifest(run.version)).as_of_us)
+
+    async def _get_continuous_runs(self, message: GetContinuousRuns) -> ContingencyStatus:
+        if message.is_for_person and self._first_run_s > time.monotonic():
+            self._first_run_s = 0.0
+            self._signal_change()
+        runs = [await self._describe_run(run, message.page) for run in (self._table.finished, self._table.running)]
+        return ContingencyStatus(self._context.config.contingencies.cores_per_node > 0, runs[0], runs[1])
+
+    async def _get_requested_run(self, message: GetRequestedRun) -> RequestedRunReply:
+        request, deadline_s = message.request, time.monotonic() + message.wait_s
+        if (run := self._table.runs.get(request.compute_id())) is None and message.starts:
+            assert request.version is not None
+            system = await self._reader.load_model(await self._reader.get_manifest(request.version))
+            await asyncio.to_thread(resolve_outages, system, request.outages or ())
+            run = self._table.start_run(request, is_continuous=False)
+            self._signal_change()
+        while run is not None and not run.is_finished and (remaining_s := deadline_s - time.monotonic()) > 0:
+            await self._wait_for_change(remaining_s)
+        return RequestedRunReply(await self._describe_run(run, message.page))
