@@ -1,8 +1,8 @@
-"""The steps of adding and removing a host. Each command can be repeated after an interruption."""
+"""The steps of adding and removing a host, and of adding shards. Each command can be repeated after an interruption."""
 
 import asyncio
 import contextlib
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -10,14 +10,15 @@ from msgspec.structs import replace
 from gridtwin.cli.connections import Connections
 from gridtwin.cli.options import print_progress
 from gridtwin.cli.registry_changes import change_registry, create_editor, report_warning, upgrade_if_needed
+from gridtwin.cluster.bootstrap import is_on_one_machine
 from gridtwin.cluster.host_export import require_output_directory
 from gridtwin.cluster.host_plans import STATELESS_ROLES, plan_added_nodes, plan_remaining_nodes, require_successors
-from gridtwin.cluster.node_list import REMOVAL_DELAY_S, merge_nodes
-from gridtwin.cluster.placement import Host
+from gridtwin.cluster.node_list import REMOVAL_DELAY_S, copy_node_list, merge_nodes
+from gridtwin.cluster.placement import Host, place_added_shards
 from gridtwin.cluster.replica_groups import ReplicaGroups
 from gridtwin.errors import InvalidInputError, NotFoundError, UnavailableError
 from gridtwin.files import read_toml
-from gridtwin.runtime.certificates import read_issued_serials
+from gridtwin.runtime.certificates import certify_nodes, read_issued_serials
 from gridtwin.runtime.config import ClusterConfig, NodeConfig, Role, normalize_domain
 from gridtwin.runtime.config_file import resolve_config_path, save_config, validate_config
 from gridtwin.runtime.registry import Registry
@@ -55,6 +56,19 @@ class HostChange:
         port = base_port or min(node.port for node in config.nodes)
         nodes = plan_added_nodes(config, groups, host, port, counts, model_host)
         await self._publish_nodes((*config.nodes, *nodes))
+        return nodes
+
+    async def add_shards(self, count: int, hosts: Sequence[str], output: Path | None) -> list[NodeConfig]:
+        """Return their nodes."""
+        await self._prepare_change()
+        config = self._config
+        if output is None and not is_on_one_machine(config):
+            raise InvalidInputError("the cluster has several machines; pass --output for their updated directories")
+        shards = range(config.total_shard_count, config.total_shard_count + count)
+        nodes = place_added_shards(config.nodes, shards, hosts)
+        for host in {node.host for node in nodes} if output else ():
+            require_output_directory(config, host, Path(output or "") / host)
+        await self._publish_nodes((*config.nodes, *nodes), added_shards=shards)
         return nodes
 
     async def remove_host(self, host: str, timeout_s: float) -> None:
@@ -106,14 +120,19 @@ class HostChange:
         await create_editor(self._cluster).fetch_registry()
         self._save_nodes(merge_nodes(self._config, self._cluster.security.credentials.registry))
 
-    async def _publish_nodes(self, nodes: tuple[NodeConfig, ...], removed_host: str | None = None) -> None:
-        config = replace(self._config, nodes=nodes, nodes_revision=self._config.nodes_revision + 1)
+    async def _publish_nodes(
+        self, nodes: tuple[NodeConfig, ...], removed_host: str | None = None, added_shards: Sequence[int] = ()
+    ) -> None:
+        shards, revision = (*self._config.added_shards, *added_shards), self._config.nodes_revision + 1
+        config = replace(self._config, nodes=nodes, added_shards=shards, nodes_revision=revision)
         validate_config(config)
+        if added_shards:  # A supervisor that shares this directory starts them as soon as they are listed.
+            certify_nodes(config, [node for node in nodes if self._config.find_node(node.name) is None])
 
         def set_nodes(registry: Registry) -> Registry:
             if registry.nodes_revision >= config.nodes_revision:
                 raise UnavailableError("another command has changed the hosts meanwhile; repeat this one")
-            return replace(registry, nodes=nodes, nodes_revision=config.nodes_revision)
+            return copy_node_list(config, registry)
 
         async with change_registry(self._cluster, set_nodes, removed_host):
             self._save_nodes(config)
@@ -122,5 +141,5 @@ class HostChange:
         if config is not self._config:
             # The loaded configuration has absolute paths, which would not be valid on other machines.
             original = read_toml(self._path, ClusterConfig)
-            save_config(replace(original, nodes=config.nodes, nodes_revision=config.nodes_revision), self._path)
+            save_config(copy_node_list(config, original), self._path)
             self._config, self._cluster = config, self._cluster._replace(config=config)

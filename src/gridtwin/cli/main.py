@@ -16,6 +16,7 @@ COMMAND_MODULES = (
     "gateway",
     "credentials",
     "log",
+    "shards",
     "metadata",
     "backup",
     "estimate",

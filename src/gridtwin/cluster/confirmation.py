@@ -52,7 +52,8 @@ def confirm_registry(config: ClusterConfig, registry: Registry) -> SignedRegistr
     """Sign `registry` for the incarnation of `config`, and write it to the administrator's directory."""
     paths = SecretPaths.from_config(config)
     registry = replace(registry, incarnation_id=config.incarnation_id, backup_target=None, host_generations={})
-    registry = replace(registry, nodes=(), nodes_revision=0)  # The new incarnation has the nodes of its own file.
+    # The new incarnation has the nodes of its own file.
+    registry = replace(registry, nodes=(), added_shards=(), nodes_revision=0)
     signed = sign_registry(registry.revoke_serials(read_issued_serials(paths).get(RETIRED_HOST, ())), Authority(paths))
     write_file_atomically(paths.registry, signed.data)
     paths.unconfirmed_registries.unlink(missing_ok=True)

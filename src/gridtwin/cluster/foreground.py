@@ -19,6 +19,7 @@ from gridtwin.runtime.tls_policy import format_url
 
 READY_MESSAGE = "Every node of this host is ready"
 SHUTDOWN_TIMEOUT_S = 90.0
+CONFIG_POLL_INTERVAL_S = 2.0
 
 
 @contextlib.contextmanager
@@ -53,7 +54,9 @@ def run_supervisor(config_path: Path, host: str | None, report_progress: Progres
         supervisor.wait_until_ready(math.inf, fail_fast=fail_fast)
         report_progress(f"{READY_MESSAGE}. {_describe_api(supervisor)}")
         while True:
-            time.sleep(3600)
+            time.sleep(CONFIG_POLL_INTERVAL_S)
+            with contextlib.suppress(GridtwinError):  # The file may be half copied, or being edited.
+                supervisor.start_added_shards()
 
 
 def start_detached_supervisor(

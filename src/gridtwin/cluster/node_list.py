@@ -4,6 +4,7 @@ The registry's list holds if its `nodes_revision` is higher than that of cluster
 """
 
 import asyncio
+from typing import TypeVar
 
 import structlog
 from msgspec.structs import replace
@@ -15,13 +16,19 @@ from gridtwin.runtime.registry import Registry
 REMOVAL_DELAY_S = 2.0
 """A removed node serves this much longer, until the others have stopped using it."""
 
+Listing = TypeVar("Listing", ClusterConfig, Registry)
+
 logger = structlog.get_logger()
+
+
+def copy_node_list(source: ClusterConfig | Registry, target: Listing) -> Listing:
+    return replace(target, nodes=source.nodes, added_shards=source.added_shards, nodes_revision=source.nodes_revision)
 
 
 def merge_nodes(config: ClusterConfig, registry: Registry) -> ClusterConfig:
     if registry.nodes_revision <= config.nodes_revision:
         return config
-    return replace(config, nodes=registry.nodes, nodes_revision=registry.nodes_revision)
+    return copy_node_list(registry, config)
 
 
 def follow_node_list(context: NodeContext) -> asyncio.Event:

@@ -108,12 +108,40 @@ def place_nodes(layout: Layout, hosts: Sequence[str] = (), base_port: int | None
     return tuple(placement.nodes)
 
 
+def place_added_shards(nodes: Sequence[NodeConfig], shards: Sequence[int], hosts: Sequence[str]) -> list[NodeConfig]:
+    """Return the members and spares of `shards`, on the least loaded of `hosts` or, without any, of all hosts."""
+    known = {node.host: Host(node.host, node.failure_domain) for node in nodes}
+    chosen = [parse_host(text) for text in hosts] or list(known.values())
+    for host in chosen:
+        if host.failure_domain not in (None, known.get(host.name, host).failure_domain):
+            raise InvalidInputError(f"host={host.name!r} is in failure domain {known[host.name].domain!r}")
+        if host.name not in known and host.failure_domain is None and all(node.failure_domain for node in nodes):
+            raise InvalidInputError(f"host={host.name!r} is new and has no failure domain; expected HOST@DOMAIN")
+    chosen = [known.get(host.name, host) for host in chosen]
+    _validate_hosts(chosen)
+    if (len(known) == 1) != (len(chosen) == 1) or (len(known) == 1 and chosen[0].name not in known):
+        expected = "only that one" if len(known) == 1 else f"at least {REPLICA_COUNT}"
+        raise InvalidInputError(f"hosts={list(hosts)}, and the cluster has {len(known)}; expected {expected}")
+    placement = _Placement(list({*known.values(), *chosen}), min(node.port for node in nodes))
+    for node in nodes:
+        placement.record_node(node, known[node.host])
+    if all(is_loopback(node.host) and node.port in AUTOMATIC_PORTS for node in nodes):
+        placement.skip_ports(allocate_ports(2 * REPLICA_COUNT * len(shards) * PORTS_PER_NODE))
+    placement.hosts = chosen
+    groups = [placement.add_group(_create_shard_group(shard)) for shard in shards]
+    placement.hosts = list(dict.fromkeys([*chosen, *known.values()]))
+    for shard, members in zip(shards, groups, strict=True):
+        placement.add_spares(members, f"spare-{shard}", spare_for=shard)
+    return placement.nodes[len(nodes) :]
+
+
 class _Placement:
     def __init__(self, hosts: Sequence[Host], base_port: int) -> None:
         self.nodes: list[NodeConfig] = []
-        self._hosts, self._base_port = hosts, base_port
+        self.hosts = hosts
+        """Those that get further nodes."""
         self._load = dict.fromkeys(hosts, 0)
-        self._node_counts: Counter[Host] = Counter()
+        self._next_ports = dict.fromkeys(hosts, base_port)
         self._log_hosts: set[Host] = set()
         self._metadata_hosts: set[Host] = set()
         self._pair_counts: Counter[tuple[Host, Host]] = Counter()
@@ -128,7 +156,7 @@ class _Placement:
         spread, nodes = 0 if role == "worker" else 1, []
         for name in names:
             host = min(
-                self._hosts,
+                self.hosts,
                 key=lambda host: (
                     spread * domain_counts[host.domain],
                     group_counts[host],
@@ -147,7 +175,7 @@ class _Placement:
     def add_spares(self, members: Sequence[NodeConfig], prefix: str, **fields: Any) -> None:
         """One spare in a failure domain without a member can replace any. Otherwise each domain needs its own."""
         role, domains = members[0].role, {node.domain for node in members}
-        free_hosts = [host for host in self._hosts if all(node.host != host.name for node in members)]
+        free_hosts = [host for host in self.hosts if all(node.host != host.name for node in members)]
         choices = [[host for host in free_hosts if host.domain not in domains]]
         if not choices[0]:
             choices = [[host for host in free_hosts if host.domain == domain] for domain in sorted(domains)]
@@ -159,15 +187,22 @@ class _Placement:
         return self._load[host] + _SHARED_DISK_PENALTY * (host in avoided_hosts)
 
     def _add_node(self, name: str, role: Role, host: Host, **fields: Any) -> NodeConfig:
-        port = self._base_port + PORTS_PER_NODE * self._node_counts[host]
-        self.nodes.append(NodeConfig(name, role, port, host.name, failure_domain=host.failure_domain, **fields))
-        self._load[host] += _ROLE_LOAD[role]
-        self._node_counts[host] += 1
-        if role == "log":
+        node = NodeConfig(name, role, self._next_ports[host], host.name, failure_domain=host.failure_domain, **fields)
+        self.record_node(node, host)
+        return node
+
+    def record_node(self, node: NodeConfig, host: Host) -> None:
+        self.nodes.append(node)
+        self._load[host] += _ROLE_LOAD[node.role]
+        self._next_ports[host] = max(self._next_ports[host], node.port + PORTS_PER_NODE)
+        if node.role == "log":
             self._log_hosts.add(host)
-        elif role in _METADATA_ROLES:
+        elif node.role in _METADATA_ROLES:
             self._metadata_hosts.add(host)
-        return self.nodes[-1]
+
+    def skip_ports(self, next_port: int) -> None:
+        """Other clusters on this machine may have the ports that follow this one's."""
+        self._next_ports = dict.fromkeys(self._next_ports, next_port)
 
 
 def allocate_ports(port_count: int) -> int:
@@ -208,12 +243,16 @@ def _validate_hosts(hosts: Sequence[Host]) -> None:
         raise InvalidInputError(f"hosts has the failure domains {domains}; expected one host, or at least 3 domains")
 
 
+def _create_shard_group(shard: int) -> _Group:
+    return _Group("log", [f"log-{shard}-{index}" for index in range(REPLICA_COUNT)], shard)
+
+
 def _create_groups(layout: Layout) -> Iterator[_Group]:
     def create_group(role: Role, count: int, prefix: str | None = None) -> _Group:
         return _Group(role, [f"{prefix or role}-{index}" for index in range(count)])
 
     for shard in range(layout.shard_count + layout.result_shard_count):
-        yield create_group("log", REPLICA_COUNT, f"log-{shard}")._replace(shard=shard)
+        yield _create_shard_group(shard)
     yield create_group("worker", layout.worker_count)
     yield create_group("api", layout.api_count)
     yield create_group("etcd", ETCD_MEMBER_COUNT) if layout.metadata == "etcd" else create_group("metadata", 1)

@@ -58,10 +58,29 @@ class Supervisor:
         self.processes = ProcessSet(self._report_crash)
         self._report_progress = report_progress
         self._lock_file: IO[str] | None = None
+        self._command_prefixes = command_prefixes or {}
         for node in self.nodes:
-            command = get_module_command("gridtwin.cluster.node_process", self.config_path, node.name)
-            prefix = (command_prefixes or {}).get(node.name, ())
-            self.processes.add(node.name, command, self.get_log_path(node.name), prefix)
+            self._add_process(node.name)
+
+    def _add_process(self, name: str) -> None:
+        command = get_module_command("gridtwin.cluster.node_process", self.config_path, name)
+        self.processes.add(name, command, self.get_log_path(name), self._command_prefixes.get(name, ()))
+
+    def start_added_shards(self) -> list[str]:
+        """Start this host's nodes of the shards that the configuration file has gained, and return their names."""
+        config = load_config(self.config_path)
+        if config.incarnation_id != self.config.incarnation_id:
+            return []
+        shards = set(config.added_shards) - set(self.config.added_shards)
+        nodes = [node for node in config.nodes if node.host == self.host and shards & {node.shard, node.spare_for}]
+        if shards:
+            self.config, self.nodes = config, [*self.nodes, *nodes]
+        if names := [node.name for node in nodes]:
+            self._report_progress(f"Starting {', '.join(names)}")
+            for name in names:
+                self._add_process(name)
+            self.processes.start(names)
+        return names
 
     def __enter__(self) -> Self:
         try:

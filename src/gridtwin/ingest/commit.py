@@ -194,7 +194,7 @@ class Committer:
             results, self._log.get_pending_bytes(StreamKind.LIVE), self._log.get_pending_bytes(StreamKind.REPLAY)
         )
         detours = results["needs_lookup"] * _NEEDS_LOOKUP
-        if self.points.has_moved_gateways:
+        if self._copier.has_moves(self.points):
             detours |= self._copier.select_batches(self.points, payload, results) * _NEEDS_COPY
         if flawless_count == len(connections) and not detours.any():
             responses = _Responses(connections, acknowledgements.tobytes(), reading_count, scheduled_s)
@@ -230,6 +230,11 @@ class Committer:
                 )
             else:
                 append_entry()
+
+    async def wait_for_deferred_batches(self) -> None:
+        """Return once each batch that was received before this call is appended, refused or being copied."""
+        if tasks := list(self._deferred_bytes):
+            await asyncio.wait(tasks)
 
     def _defer_work(self, work: Coroutine[None, None, None], *buffers: bytes | bytearray) -> None:
         task = asyncio.create_task(work)

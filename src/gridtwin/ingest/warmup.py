@@ -5,7 +5,7 @@ import numpy as np
 from gridtwin.ingest.admission import Admission
 from gridtwin.ingest.shares import GatewayShares
 from gridtwin.ingest.validation import RESULT_DTYPE, validate_batches
-from gridtwin.protocol.packing import BatchPacker
+from gridtwin.protocol.packing import BatchPacker, list_batch_offsets
 
 
 def warm_up_kernels() -> None:
@@ -13,6 +13,7 @@ def warm_up_kernels() -> None:
     results = np.zeros(0, RESULT_DTYPE)
     validate_batches(no_bytes, no_indices, no_indices, no_flags, no_flags, 0, results, no_bytes)
     BatchPacker().pack_batches(bytearray(), no_indices)
+    list_batch_offsets(b"")
     shares = GatewayShares(np.zeros(0, np.int64), 1.0)
     shares.check_batches(results, 0.0)
     shares.advance_time(0.0)

@@ -3,21 +3,32 @@
 import functools
 from collections.abc import Mapping
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
 from gridtwin.arrays import IndexArray, Int64Array
 
+SHARD_GROUP_SIZE = 4
+"""A worker reads about this many shards. Fewer would leave a storm front to too few, and more cost frame requests."""
 PENDING_US = 2**62
 """The `start_us` of a placement to which an area is being moved."""
+
+
+class Period(NamedTuple):
+    """`shard` has every acknowledged reading of an area in this half-open range of event time."""
+
+    shard: int
+    start_us: int
+    end_us: int
 
 
 @dataclass(frozen=True)
 class ShardMap:
     """A table of placements, in the order of their creation. The first `area_count` rows are those of the start.
 
-    A placement's shard has every acknowledged reading of the area from `start_us` until the start of the area's next
-    placement. An area's last placement that has started serves its frames.
+    An area's last placement that has started serves its frames. A shard can build them from its placement's `start_us`
+    until the activation of the model in which the next one has started, which is later than that one's `start_us`.
     """
 
     area: IndexArray
@@ -46,6 +57,14 @@ class ShardMap:
         """The number of finished moves."""
         return len(self.area) - len(self.area_shards) - len(self.target_shards)
 
+    @property
+    def last_start_us(self) -> int:
+        return int(self.start_us[self.start_us != PENDING_US].max())
+
+    def find_shard(self, area: int, time_us: int) -> int:
+        """Return a shard that can build the area's frame of a time before the end of this map's model."""
+        return next(shard for shard, _, end_us in self.list_periods(area) if time_us < end_us)
+
     def list_areas(self, shard: int) -> list[int]:
         """Return the areas whose frames `shard` serves."""
         return [area for area, area_shard in enumerate(self.area_shards) if area_shard == shard]
@@ -54,11 +73,18 @@ class ShardMap:
         """Return the present and the former shards of `area`."""
         return sorted({shard for shard, _, _ in self.list_periods(area)})
 
-    def list_periods(self, area: int) -> list[tuple[int, int, int]]:
-        """Return the shard, start and end of each range of event time of `area`, in ascending order."""
-        rows = np.flatnonzero((self.area == area) & (self.start_us != PENDING_US))
-        starts_us = self.start_us[rows].tolist()
-        return list(zip(self.shard[rows].tolist(), starts_us, [*starts_us[1:], PENDING_US], strict=True))
+    def list_periods(self, area: int) -> tuple[Period, ...]:
+        """Return them in ascending order. Together they cover all event times."""
+        return self._periods[area]
+
+    @functools.cached_property
+    def _periods(self) -> list[tuple[Period, ...]]:
+        periods: list[tuple[Period, ...]] = [()] * len(self.area_shards)
+        for area, shard, start_us in zip(self.area.tolist(), self.shard.tolist(), self.start_us.tolist(), strict=True):
+            if start_us != PENDING_US:
+                earlier = (item._replace(end_us=min(item.end_us, start_us)) for item in periods[area])
+                periods[area] = (*earlier, Period(shard, start_us, PENDING_US))
+        return periods
 
     def begin_moves(self, target_shards: Mapping[int, int]) -> "ShardMap":
         """Return the map in which exactly the areas of `target_shards` are being moved."""

@@ -62,7 +62,8 @@ class Partition:
 
 def list_area_rows(starts: IndexArray | Sequence[int], areas: Sequence[int]) -> IndexArray:
     """Return the rows of `areas` in the table whose `Partition.*_start` is `starts`."""
-    return np.concatenate([np.arange(starts[area], starts[area + 1], dtype=np.int32) for area in areas])
+    rows = [np.arange(starts[area], starts[area + 1], dtype=np.int32) for area in areas]
+    return np.concatenate([np.zeros(0, np.int32), *rows])
 
 
 @dataclass(frozen=True)

@@ -208,6 +208,12 @@ def _find_offsets(payload: ByteArray, offsets: IndexArray) -> int:
     return count
 
 
+def list_batch_offsets(payload: bytes | ByteArray) -> IndexArray:
+    data, offsets = np.frombuffer(payload, np.uint8).view(), np.empty(len(payload) // HEADER_SIZE, np.int32)
+    data.flags.writeable = False  # One signature for both.
+    return offsets[: _find_offsets(data, offsets)]
+
+
 class BatchPacker:
     """Holds the buffers of one thread."""
 
@@ -225,8 +231,7 @@ class BatchPacker:
 
     def pack_payload(self, payload: ByteArray) -> bytes:
         """Like `pack_batches`, for all of a sequence of batches."""
-        offsets = np.empty(len(payload) // HEADER_SIZE, np.int32)
-        return self.pack_batches(payload, offsets[: _find_offsets(payload, offsets)])
+        return self.pack_batches(payload, list_batch_offsets(payload))
 
 
 @compile_leaf_kernel

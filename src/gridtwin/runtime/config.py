@@ -139,8 +139,8 @@ class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omi
     """Drawn by `cluster init`, `restore` and `cluster reset`; never edit it. Nodes, disks and metadata of different
     incarnations do not mix. A cluster that 0.4.0 or earlier has created has none. See journal/incarnations.md."""
     nodes_revision: int = 0
-    """Counts the runs of `cluster add-host` and `remove-host`; never edit it. A node that has heard of a later one uses
-    that list of nodes instead."""
+    """Counts the runs of `cluster add-host`, `remove-host` and `shards add`; never edit it. A node that has heard of a
+    later one uses that list of nodes instead."""
     tls: TlsMode = "off_loopback"
     public_hosts: tuple[str, ...] = ()
     """The names or addresses of proxies and NAT that clients dial. `gridtwin cluster certify` adds them to every
@@ -150,7 +150,7 @@ class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omi
     are stored there, so that they never queue behind readings. It takes three more log nodes for each, so it pays only
     on a grid whose log nodes are busy. See journal/result-shard.md."""
     added_shards: tuple[int, ...] = ()
-    """The shards of readings that `cluster add-shard` has added; never edit it. They store no results."""
+    """The shards of readings that `shards add` has added; never edit it. They store no results."""
     shard_group_size: int | None = None
     """Of the first shard map, as in `create_initial_map`; never edit it."""
     log: LogConfig = LogConfig()

@@ -90,6 +90,7 @@ class Registry(msgspec.Struct, frozen=True):
     host_generations: Mapping[str, int] = {}
     """A host's certificates of a lower generation are revoked, also those whose serial numbers are not known."""
     nodes: tuple[NodeConfig, ...] = ()
+    added_shards: tuple[int, ...] = ()
     nodes_revision: int = 0
     """As in ClusterConfig. `nodes` is empty while it is 0."""
 

@@ -75,9 +75,13 @@ SENDER_ROLES: dict[str, tuple[Role, ...]] = {
     "PutBlob": ("worker", "sequencer", "api", "history", "whatif"),
     "ReadAuditBlobs": ("api",),
     # Served by log nodes: ingest.
+    "AreaEntry": ("log",),
+    "BackfillAreas": (),
+    "ConfirmCopying": (),
     "ConnectionsRequest": ("api",),
     "EarlierBatches": ("log",),
     "ExpediteCommits": ("log",),
+    "GetReadingCounts": (),
     "OverrideRequest": ("api", "sequencer"),
     "PublicationDelay": ("sequencer",),
     "UsageNotice": ("log",),

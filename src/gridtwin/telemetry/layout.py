@@ -89,10 +89,10 @@ class TableLayout:
         """With `areas`, it serves only tables of those, and costs that much less."""
         sensors, partition = system.sensors, system.partition
         sensor_start = system.gateway_sensor_start[partition.gateway_start]
-        rows = list_area_rows(sensor_start, areas) if areas else np.arange(len(sensors), dtype=np.int32)
+        rows = list_area_rows(sensor_start, areas) if areas is not None else np.arange(len(sensors), dtype=np.int32)
         self.system = system
         self.catalog = PointCatalog(system)
-        self.translator = Translator(self.catalog)
+        self.translator = Translator(self.catalog, areas=areas)
         """Every stored entry must pass through it before it reaches a table."""
         self.is_breaker: BoolArray = np.array(sensors.kind == SensorKind.BREAKER)
         self.is_on_change: BoolArray = np.array(sensors.is_on_change, np.bool_)

@@ -38,7 +38,7 @@ async def copy_table(
 
     `source` stays in use between the areas. Adding an entry twice changes nothing.
     """
-    as_of_us = int(source.area_as_of_us[list(areas)].min())
+    as_of_us = int(source.area_as_of_us[list(areas) or slice(None)].min())
     table, old, old_catalog = TelemetryTable(layout, areas, as_of_us), source.arrays, source.layout.catalog
     for area in areas:
         rows = np.arange(*layout.sensor_start[area : area + 2])
