@@ -53,18 +53,19 @@ class Supervisor:
         self.config_path = resolve_config_path(config_path)
         self.config = load_config(self.config_path)
         self.host = select_host(self.config, host)
-        self.nodes = [node for node in self.config.nodes if node.host == self.host]
+        self.nodes: list[NodeConfig] = []
         self.security = Security.from_config(self.config, self.host)
         self.processes = ProcessSet(self._report_crash)
         self._report_progress = report_progress
         self._lock_file: IO[str] | None = None
         self._command_prefixes = command_prefixes or {}
-        for node in self.nodes:
-            self._add_process(node.name)
+        self._add_nodes([node for node in self.config.nodes if node.host == self.host])
 
-    def _add_process(self, name: str) -> None:
-        command = get_module_command("gridtwin.cluster.node_process", self.config_path, name)
-        self.processes.add(name, command, self.get_log_path(name), self._command_prefixes.get(name, ()))
+    def _add_nodes(self, nodes: Sequence[NodeConfig]) -> None:
+        for name in (node.name for node in nodes):
+            command = get_module_command("gridtwin.cluster.node_process", self.config_path, name)
+            self.processes.add(name, command, self.get_log_path(name), self._command_prefixes.get(name, ()))
+        self.nodes = [*self.nodes, *nodes]
 
     def start_added_shards(self) -> list[str]:
         """Start this host's nodes of the shards that the configuration file has gained, and return their names."""
@@ -74,11 +75,10 @@ class Supervisor:
         shards = set(config.added_shards) - set(self.config.added_shards)
         nodes = [node for node in config.nodes if node.host == self.host and shards & {node.shard, node.spare_for}]
         if shards:
-            self.config, self.nodes = config, [*self.nodes, *nodes]
+            self.config = config
         if names := [node.name for node in nodes]:
             self._report_progress(f"Starting {', '.join(names)}")
-            for name in names:
-                self._add_process(name)
+            self._add_nodes(nodes)
             self.processes.start(names)
         return names
 

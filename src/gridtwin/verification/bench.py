@@ -36,6 +36,7 @@ from gridtwin.verification.checker import (
     merge_report,
 )
 from gridtwin.verification.faults import FaultInjector, build_command_prefixes, enter_network_namespace
+from gridtwin.verification.growth import ClusterGrower, LoopbackSupervisor, list_hosts
 from gridtwin.verification.model_changes import ModelChanger, save_changes
 from gridtwin.verification.participant import PROMPT, connect_client
 from gridtwin.verification.records import Record, Run, ServerRecord
@@ -129,8 +130,8 @@ class Benchmark:
         prepare_run(self._scenario, self._seed, self._report_progress)
         system = load_scenario_system(self._scenario, self._seed)
         has_changes = self._scenario.model_changes is not None
-        if has_changes and config_path is not None:
-            raise InvalidInputError("a scenario with model_changes starts its own cluster; omit --config")
+        if (has_changes or self._scenario.growth) and config_path is not None:
+            raise InvalidInputError("a scenario with model_changes or growth starts its own cluster; omit --config")
         changes = save_changes(system, self._seed, self._directory) if has_changes else []
         with contextlib.ExitStack() as stack:
             supervisor = None
@@ -148,6 +149,8 @@ class Benchmark:
                 f"Running: {run.scenario.warmup_s:g} s of warm-up, then {run.scenario.duration_s:g} s"
             )
             changer = ModelChanger(simulation, config_path, changes).start() if changes else None
+            if isinstance(supervisor, LoopbackSupervisor):
+                changer = ClusterGrower(simulation, supervisor, self._directory).start()
             servers = self._record_servers(simulation, supervisor) if supervisor else None
             self._wait_until(simulation.end_us)
             self._report_progress("Reading back and checking")
@@ -172,9 +175,14 @@ class Benchmark:
         _require_disk_space(self._scenario, self._directory)
         enter_network_namespace(self._scenario)
         layout, settings = get_layout(self._scenario), get_cluster_settings(self._scenario, self._directory / "archive")
+        if (growth := self._scenario.growth) is not None:
+            settings["hosts"] = list_hosts(growth.host_count)
         config_path = initialize_cluster(self._directory / "cluster", system, layout, **settings)
         prefixes = build_command_prefixes(self._scenario, load_config(config_path))
-        supervisor = Supervisor(config_path, report_progress=self._report_progress, command_prefixes=prefixes)
+        if growth is None:
+            supervisor = Supervisor(config_path, report_progress=self._report_progress, command_prefixes=prefixes)
+        else:
+            supervisor = LoopbackSupervisor(config_path, self._report_progress, prefixes)
         try:
             with supervisor:
                 yield supervisor
@@ -232,6 +240,7 @@ class Benchmark:
             first_waits_s = read_run_queue_waits(nodes, supervisor.get_pids())
             for time_us in get_sample_times_us(simulation, LOCAL_INTERVAL_US):
                 self._wait_until(time_us)
+                log.add_nodes(nodes := supervisor.nodes)
                 sample_processes(log, nodes, supervisor.get_pids())
                 if config.log.archive and (not disk_usage or time_us >= disk_usage[-1][0] + DISK_INTERVAL_US):
                     local_bytes = measure_directory_bytes(Path(config.data_directory))

@@ -143,7 +143,7 @@ def run_participant(
     simulation, record = create_simulation(run), Record(run, participant, host_name=socket.gethostname())
     if (late_s := (get_system_time_us() - simulation.measurement_start_us) / 1e6) > 0:
         raise GridtwinError(f"{participant.name} was ready {late_s:.1f} s after the warm-up; use a later start time")
-    if run.scenario.model_changes is not None:
+    if run.scenario.model_changes or run.scenario.growth:
         _projectors[config_path] = Projector(simulation.system, config_path, is_watching=participant.part != "gateways")
     if participant.part == "gateways":
         _record_gateways(simulation, config_path, record, options.read_back_fraction)
