@@ -240,7 +240,7 @@ class Benchmark:
             first_waits_s = read_run_queue_waits(nodes, supervisor.get_pids())
             for time_us in get_sample_times_us(simulation, LOCAL_INTERVAL_US):
                 self._wait_until(time_us)
-                log.add_nodes(nodes := supervisor.nodes)
+                log.add_nodes(nodes := tuple(supervisor.nodes))
                 sample_processes(log, nodes, supervisor.get_pids())
                 if config.log.archive and (not disk_usage or time_us >= disk_usage[-1][0] + DISK_INTERVAL_US):
                     local_bytes = measure_directory_bytes(Path(config.data_directory))
