@@ -2,6 +2,7 @@ import itertools
 import math
 import random
 import struct
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -10,6 +11,7 @@ from gridtwin.log.entries import Entry
 from gridtwin.telemetry import scan
 from gridtwin.telemetry.messages import DigestsRequest, ReadingsRequest
 from gridtwin.telemetry.queries import TelemetryQueries
+from tests.support.shard_maps import create_map_getter
 from tests.telemetry.support import create_payload, get_gateway, get_layout, get_sensor, get_time_us, get_wire_index
 
 
@@ -93,8 +95,8 @@ async def test_the_values_of_a_frozen_timestamp_come_in_bounded_pages(value_coun
         page, is_last_page = scan.read_reading_page(get_layout(), lambda *span: entries, request)
         return response_type(page.tobytes(), is_last_page)
 
-    queries = TelemetryQueries.__new__(TelemetryQueries)
-    queries.catalog, queries._key_shard, queries._scan_shard = get_layout().catalog, np.zeros(3, int), scan_shard
+    queries = TelemetryQueries(get_layout().system, Mock(get_map=create_map_getter(1)))
+    queries._scan_shard = scan_shard
     pages = []
     while not pages or pages[-1].next_after:
         after = pages[-1].next_after if pages else None

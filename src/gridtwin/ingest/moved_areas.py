@@ -84,7 +84,8 @@ class AreaCopier:
         self.set_model(catalog)
 
     def set_model(self, catalog: PointCatalog) -> None:
-        self.routes = Routes(catalog, self._shards.get_map(catalog.system), self._shard, self._get_activation_us())
+        activation_us = self._get_activation_us() if catalog.system.shard_map else 0
+        self.routes = Routes(catalog, self._shards.get_map(catalog.system), self._shard, activation_us)
 
     def select_batches(self, payload: bytearray, batches: RecordArray) -> BoolArray:
         """Mark those of the validated `batches` that another shard needs."""
