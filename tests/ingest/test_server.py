@@ -284,3 +284,14 @@ async def test_a_node_that_is_short_of_cpu_refuses_large_batches_and_stores_smal
     assert (refusal.batch_id, refusal.cause, refusal.retry_after_ms > 0) == (1, "overloaded", True)
     connection.writer.write(create_message(2))
     assert await connection.receive() == 2
+
+
+@pytest.mark.parametrize(("record_version", "format_version"), [(0, 1), (3, 1), (4, 4)])
+async def test_batches_are_packed_only_when_every_replica_can_decode_them(shard, record_version, format_version):
+    shard.logs[0].stored_record_version = record_version
+    connection, now_us = await shard.connect(), get_system_time_us()
+    batch = create_batches(get_wire_index("v"), now_us - np.arange(100), np.arange(100))[0]
+    connection.writer.write(encode_batch(batch, 1, now_us))
+    assert await connection.receive() == 1
+    assert np.frombuffer(shard.entries[0].payload, HEADER_DTYPE, 1)["format_version"] == format_version
+    assert shard.read_values("v") == list(range(99, -1, -1))

@@ -5,13 +5,15 @@ import os
 import threading
 
 import pytest
+from msgspec.structs import replace
 
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.log.blobs import PUT_CHANNEL, PutBlob
 from gridtwin.log.cuts import CUT_HEADER, CUT_ITEM, MAX_LISTED_STREAM_COUNT
 from gridtwin.log.entries import MAX_PAYLOAD_BYTES, StreamKind
-from gridtwin.log.messages import LogFetch
+from gridtwin.log.messages import LogFetch, LogStatus
 from gridtwin.log.replica import BULK_FETCH_ENTRY_COUNT
+from gridtwin.log.segment import RECORD_VERSION
 from tests.log.harness import TIMEOUT_S, LogCluster, retry_call, wait_until
 
 NAMES = ("a0", "b0", "c0")
@@ -196,3 +198,21 @@ async def test_oversized_payloads_and_malformed_cuts_are_rejected(cluster):
     assert not cluster["a0"].contains_cut(unknown_cut)
     with pytest.raises(UnavailableError, match="does not contain"):
         cluster["a0"].scan_entries(0, 1, unknown_cut)
+
+
+async def test_a_member_of_an_earlier_release_gets_no_entries_once_all_had_this_one(tmp_path, monkeypatch):
+    async with LogCluster(tmp_path) as cluster:
+        await wait_until(lambda: all(cluster[name].stored_record_version == RECORD_VERSION for name in NAMES))
+        replica, send_message = cluster["c0"], cluster["c0"]._send_message
+
+        def send_as_earlier_release(name, message):
+            send_message(name, replace(message, record_version=3) if isinstance(message, LogStatus) else message)
+
+        monkeypatch.setattr(replica, "_send_message", send_as_earlier_release)
+        await wait_until(lambda: all(cluster[name].get_common_record_version() == 3 for name in ("a0", "b0")))
+        entry_id = await cluster.append("a0", b"reading", 1)
+        await wait_until(lambda: entry_id.stream_id in replica.core.streams)
+        await asyncio.sleep(0.3)
+        assert replica.core.streams[entry_id.stream_id].received_count == 0
+        monkeypatch.undo()
+        await cluster.wait_until_replicated(*NAMES)

@@ -93,9 +93,9 @@ def test_a_hole_in_the_last_write_is_a_torn_tail_and_one_in_an_earlier_write_is_
 
 def test_a_later_format_version_is_an_error_and_not_a_torn_tail(tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(segment_module, "RECORD_VERSION", 4)
+        patch.setattr(segment_module, "RECORD_VERSION", 5)
         data = encode_writes(create_entries([10]))
-    with pytest.raises(GridtwinError, match="version=4"):
+    with pytest.raises(GridtwinError, match="version=5"):
         recover_entries(tmp_path / "segment", data)
 
 

@@ -12,7 +12,7 @@ from gridtwin.protocol.batch import (
     Batch,
     encode_batch,
 )
-from gridtwin.protocol.packing import BatchPacker, unpack_payload
+from gridtwin.protocol.packing import BatchPacker, create_scratch, decode_newest_readings, unpack_payload
 from tests.telemetry.support import build_view, create_payload
 
 PACKER = BatchPacker()
@@ -25,10 +25,15 @@ def create_readings(wire_index, offset_us, value_bits, quality=0):
     return readings
 
 
-def pack_and_compare(readings):
-    """Return the packed size of `readings`, after a round trip of two such batches in one entry."""
+def create_message(readings):
     message = bytearray(encode_batch(Batch(readings.tobytes(), 10**15), 7, 10**15))
     np.frombuffer(message, HEADER_DTYPE, 1)["reading_count"] = len(readings)
+    return message
+
+
+def pack_and_compare(readings):
+    """Return the packed size of `readings`, after a round trip of two such batches in one entry."""
+    message = create_message(readings)
     packed = PACKER.pack_batches(2 * message, np.array([0, len(message)], np.int32))
     unpacked = unpack_payload(packed)
     assert len(packed) <= len(unpacked) == 2 * len(message)
@@ -64,11 +69,40 @@ def test_periodic_noisy_readings_take_under_four_bytes(is_in_time_order):
     assert pack_and_compare(create_readings(sensor, 2500 * sample + sensor, values.view(np.uint32))) < 4 * 4000
 
 
+@pytest.mark.parametrize("period_us", [1, 3, 16, 33_333, 100_000])
+@pytest.mark.parametrize("jitter_us", [0, 1, 400])
+def test_a_periodic_sensor_with_skipped_samples_survives(period_us, jitter_us):
+    random = np.random.default_rng([period_us, jitter_us])
+    for max_multiple in range(1, 11):
+        offset_us = np.cumsum(period_us * random.integers(1, max_multiple + 1, 16) + random.integers(0, jitter_us + 1, 16))
+        pack_and_compare(create_readings(np.zeros(16), offset_us, random.integers(0, 1 << 20, 16)))
+
+
+def test_a_skipped_sample_costs_under_a_byte():
+    offset_us = 33_333 * np.cumsum(np.random.default_rng(1).integers(1, 3, 300))
+    assert pack_and_compare(create_readings(np.zeros(300), offset_us, np.zeros(300))) < HEADER_SIZE + 300 // 4
+
+
+@pytest.mark.parametrize("until_us", [-1, 0, 300, 700, MAX_OFFSET_US])
+def test_a_filtered_decoding_has_every_breaker_report_and_each_newest_value(until_us):
+    random = np.random.default_rng(2)
+    wire_index = np.sort(random.integers(0, 150, 600))
+    readings = create_readings(wire_index, random.integers(0, 1000, 600), random.integers(0, 1 << 20, 600))
+    readings = readings[np.lexsort((readings["stamp"], wire_index))]
+    is_breaker, scratch = random.random(150) < 0.2, create_scratch()
+    packed = np.frombuffer(PACKER.pack_payload(np.frombuffer(create_message(readings), np.uint8)), np.uint8)
+    decoded = scratch[: decode_newest_readings(packed, 0, until_us, is_breaker, scratch)]
+    due = readings[readings["stamp"] >> 8 <= until_us]
+    is_required = is_breaker[due["wire_index"]] | (np.diff(due["wire_index"].astype(int), append=-1) != 0)
+    assert set(due[is_required].tolist()) <= set(decoded.tolist()) < set(readings.tolist())
+
+
 @pytest.mark.parametrize(
     ("format_version", "body"),
     [
         (2, "020000000a070209146c020000e075ccffffffff00283a8884f900000099a80900000000000000"),
         (3, "0702210c85fa8021c5a1c9852e38c63f005e816364ff0300000000000000"),
+        (4, "010954b490190bc1aa0f3463fc660564ff01e9d0e400030002001c114a0000"),
     ],
 )
 def test_the_packed_batches_of_each_release_are_decoded(format_version, body):

@@ -21,7 +21,7 @@ from gridtwin.ingest.points import GatewayPoints
 from gridtwin.ingest.shares import MAX_BATCHES_PER_S, GatewayShares
 from gridtwin.ingest.validation import RESULT_DTYPE, Verdict, create_rejection, validate_batches
 from gridtwin.log.entries import EntryId, StreamKind
-from gridtwin.log.segment import get_record_bytes
+from gridtwin.log.segment import RECORD_VERSION, get_record_bytes
 from gridtwin.protocol.batch import READING_SIZE
 from gridtwin.protocol.gateway import ACKNOWLEDGEMENT, Refusal, RefusalCause, encode_control
 from gridtwin.protocol.packing import BatchPacker
@@ -63,6 +63,7 @@ _LEAD_MESSAGE = "the batch is ahead of the cluster clock, which this node cannot
 
 class WritableLog(Protocol):
     free_bytes: float
+    stored_record_version: int
 
     def get_pending_bytes(self, kind: StreamKind) -> int: ...
 
@@ -361,7 +362,8 @@ class Committer:
         responses: _Responses,
         needs_copy: bool = False,
     ) -> None:
-        entry = self._packer.pack_batches(payload, batches["offset"].copy())
+        is_packed = self._log.stored_record_version >= RECORD_VERSION  # Not during a rolling upgrade.
+        entry = self._packer.pack_batches(payload, batches["offset"].copy(), is_packed)
         self.written_reading_count += responses.reading_count
         self.written_bytes += get_record_bytes(len(entry))
         plain_bytes = responses.reading_count * READING_SIZE

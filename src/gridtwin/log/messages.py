@@ -44,7 +44,7 @@ class LogStatus(msgspec.Struct, frozen=True, array_like=True, gc=False):
     suspects: list[str]
     """The members that the sender has not reached for the replacement timeout."""
     record_version: int
-    """The newest RECORD_VERSION that the sender understands. Release 0.4.0 sends no entries without it."""
+    """The newest RECORD_VERSION that the sender understands."""
     has_damaged_segments: bool = False
     replay_bytes_per_s: float = math.inf
     """What the sender's disk has to spare for the replay of all members."""

@@ -74,6 +74,10 @@ class PeerState:
     sent_s: float = -math.inf
     is_status_due: bool = True
 
+    @property
+    def record_version(self) -> int:
+        return 0 if self.status is None else self.status.record_version
+
     def get_silence_s(self, now_s: float) -> float:
         return now_s - max(self.contact_s, self.joined_s)
 

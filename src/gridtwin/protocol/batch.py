@@ -18,6 +18,8 @@ BATCH_MESSAGE_TYPE = 1
 
 READING_DTYPE = np.dtype([("wire_index", "<u2"), ("value", "<f4"), ("stamp", "<u4")])
 """`wire_index` is the sensor's index within its gateway; `stamp` is (event_time_us - base_time_us) << 8 | quality."""
+WORD_READING_DTYPE = np.dtype([("wire_index", "<u2"), ("value", "<u4"), ("stamp", "<u4")])
+"""READING_DTYPE with the bits of the value."""
 
 HEADER_DTYPE = np.dtype(
     [

@@ -7,7 +7,7 @@ from numba.cpython.unsafe.numbers import leading_zeros
 
 from gridtwin.arrays import ByteArray
 from gridtwin.intrinsics import load_word, store_word
-from gridtwin.jit import compile_leaf_kernel
+from gridtwin.jit import compile_inline_kernel, compile_leaf_kernel
 
 PADDING_SIZE = 7
 """A field is read with one load of 8 bytes."""
@@ -33,3 +33,10 @@ def write_field(data: ByteArray, position: int, carry: int, field: int, width: i
     word = carry | field << (position & 7)
     store_word(data, position >> 3, word)
     return position + width, word >> ((position & 7) + width & ~7)
+
+
+@compile_inline_kernel
+def add_signed_field(reference: int, field: int, width: int) -> int:
+    """Return `reference` plus the two's complement in the lowest `width` bits of `field`, modulo 2**32."""
+    sign = 1 << width >> 1
+    return reference + (field & (1 << width) - 1 ^ sign) - sign & 0xFFFFFFFF
