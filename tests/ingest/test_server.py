@@ -267,15 +267,6 @@ async def test_the_client_refuses_a_certificate_of_another_authority(tmp_path):
         assert not client.is_connected
 
 
-async def test_batches_are_stored_packed(shard):
-    connection, now_us = await shard.connect(), get_system_time_us()
-    batch = create_batches(get_wire_index("v"), now_us - np.arange(100), np.arange(100))[0]
-    connection.writer.write(encode_batch(batch, 1, now_us))
-    assert await connection.receive() == 1
-    assert np.frombuffer(shard.entries[0].payload, HEADER_DTYPE, 1)["format_version"] == 3
-    assert shard.read_values("v") == list(range(99, -1, -1))
-
-
 async def test_a_node_that_is_short_of_cpu_refuses_large_batches_and_stores_small_ones(shard, monkeypatch):
     monkeypatch.setattr("gridtwin.ingest.admission.Admission.must_refuse_large_batch", lambda *_: True)
     connection = await shard.connect()

@@ -74,7 +74,9 @@ def test_periodic_noisy_readings_take_under_four_bytes(is_in_time_order):
 def test_a_periodic_sensor_with_skipped_samples_survives(period_us, jitter_us):
     random = np.random.default_rng([period_us, jitter_us])
     for max_multiple in range(1, 11):
-        offset_us = np.cumsum(period_us * random.integers(1, max_multiple + 1, 16) + random.integers(0, jitter_us + 1, 16))
+        offset_us = np.cumsum(
+            period_us * random.integers(1, max_multiple + 1, 16) + random.integers(0, jitter_us + 1, 16)
+        )
         pack_and_compare(create_readings(np.zeros(16), offset_us, random.integers(0, 1 << 20, 16)))
 
 

@@ -1,7 +1,7 @@
 """Reads the packed batches that releases 0.3.0 and 0.4.0 wrote.
 
-The body is two bytes, the widths of a time and of a quality, and then a stream of bit fields with one run after another.
-Runs and steps are those of `packing_v4`.
+The body is two bytes, the widths of a time and of a quality, and then a stream of bit fields with one run after
+another. Runs and steps are those of `packing_v4`.
 
     every run   index into _VALUE_WIDTHS (3 bits)
                 wire index less the previous run's (Elias gamma), or 7 zeros and the wire index (16 bits)

@@ -137,7 +137,7 @@ def _find_runs(body: ByteArray, ends: IndexArray) -> int:
         stamp = _load_reading(body, row) >> 32 & 0xFFFFFFFF
         key = _load_wire_index(body, row) << 40 | (stamp & 0xFF) << 32 | stamp >> 8
         ends[np.uint64(count)] = row
-        count += np.uint64(key - previous_key - 1) >= np.uint64(MAX_OFFSET_US)
+        count += to_int64(np.uint64(key - previous_key - 1) >= np.uint64(MAX_OFFSET_US))
         previous_key = key
     ends[count] = row_count
     return count
@@ -289,7 +289,13 @@ def _store_reading(output: ByteArray, row: int, wire_index: int, reading: int) -
 
 @compile_inline_kernel
 def _read_heads(
-    batch: ByteArray, run_count: int, head_position: int, position: int, width: int, quality_width: int, output: ByteArray
+    batch: ByteArray,
+    run_count: int,
+    head_position: int,
+    position: int,
+    width: int,
+    quality_width: int,
+    output: ByteArray,
 ) -> None:
     wire_index, value = -1, 0
     for run in range(run_count):
@@ -352,4 +358,4 @@ def decode_body(batch: ByteArray, until_us: int, is_breaker: BoolArray, output: 
             _read_older_readings(batch, position, shape, time_width, run, until_us, output, run)
         count, low_step_width, value_width, remainder_width, multiple_width = _decode_shape(shape, time_width)
         position += low_step_width + count * (value_width + remainder_width + multiple_width)
-    return row_count
+    return int(row_count)
