@@ -3,6 +3,7 @@
 import asyncio
 from itertools import pairwise
 
+import numpy as np
 import pytest
 import structlog
 
@@ -44,7 +45,11 @@ def simulate_steps(configure_world, step_count, pause_range_s):
 
     world = run_simulation(run_scenario, 0)
     check_safety(world)
-    return world, max(
+    return world, find_max_delay_s(world, step_times_us)
+
+
+def find_max_delay_s(world, step_times_us):
+    return max(
         next(time_s for time_s, manifest in world.commits if manifest.as_of_us >= step_us) + 1 - step_us / 1e6
         for step_us in step_times_us
     )
@@ -123,6 +128,27 @@ def test_pacing_ends_with_the_backlog_of_searches():
     assert get_max_gap_s(world, 3.3) < 0.1
 
 
+def test_the_pause_for_searches_ends_when_they_do():
+    async def run_scenario(world):
+        world.backlogged_workers.add(WORKERS[1])
+        world.search_duration_s = 0.04
+        await asyncio.sleep(5)
+
+    times_s = [time_s for time_s, _ in run_simulation(run_scenario, 0).commits if time_s > 3]
+    assert 0.07 < np.median(np.diff(times_s)) < 0.1
+
+
+def test_a_brief_backlog_of_searches_causes_a_short_pause():
+    async def run_scenario(world):
+        await asyncio.sleep(3)
+        world.backlogged_workers.add(WORKERS[1])
+        await asyncio.sleep(0.1)
+        world.backlogged_workers.clear()
+        await asyncio.sleep(1)
+
+    assert get_max_gap_s(run_simulation(run_scenario, 0), 2) < 0.12
+
+
 def test_a_new_leader_requests_no_time_that_replicas_have_passed():
     """The watermark falls back just as the leader fails, with an attempt that it has not committed."""
 
@@ -148,6 +174,35 @@ def test_a_step_fetches_its_frames_while_a_periodic_attempt_is_being_solved():
     world, delay_s = simulate_steps(configure_world, 40, (1.0, 1.3))
     assert delay_s < 0.06 + 0.1 + 2 * 0.15 + 0.03
     assert {len(manifest.parts) for time_s, manifest in world.commits if time_s > 2} == {len(WORKERS)}
+
+
+@pytest.mark.parametrize(("distance_s", "max_wait_s"), [(0.005, 0.005), (0.03, 0.03), (0.06, 0.04), (0.12, 0.0)])
+def test_a_step_right_after_another_waits_for_at_most_half_a_solve(distance_s, max_wait_s):
+    frame_delay_s, solve_duration_s, step_times_us = 0.04, 0.08, []
+
+    async def run_scenario(world):
+        world.is_storm, world.frame_delay_s = False, frame_delay_s
+        world.solve_duration_s = dict.fromkeys(WORKERS, solve_duration_s)
+        set_watermark(world, lambda clock_us: clock_us - LAG_US)
+        await asyncio.sleep(3)
+        for _ in range(30):
+            for pause_s in (distance_s, world.generator.uniform(0.7, 0.9)):
+                step_times_us.append(world.get_clock_us())
+                world.loop.call_later(0.015, lambda time_us=step_times_us[-1]: world.step_times_us.append(time_us))
+                await asyncio.sleep(pause_s)
+
+    world = run_simulation(run_scenario, 0)
+    check_safety(world)
+    assert find_max_delay_s(world, step_times_us) < LAG_US / 1e6 + frame_delay_s + solve_duration_s + max_wait_s + 0.03
+
+
+def test_attempts_do_not_overlap_while_steps_never_cease():
+    async def run_scenario(world):
+        world.frame_delay_s, world.solve_duration_s = 0.05, dict.fromkeys(WORKERS, 0.1)
+        await asyncio.sleep(6)
+
+    times_s = [time_s for time_s, _ in run_simulation(run_scenario, 0).commits if time_s > 3]
+    assert 0.15 < np.median(np.diff(times_s)) < 0.18
 
 
 @pytest.mark.parametrize(("late_count", "is_awaited"), [(12, False), (13, True)])

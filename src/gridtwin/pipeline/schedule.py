@@ -32,6 +32,12 @@ FOLLOW_UP_FACTOR = 2.0
 """After a step, the interval is this multiple of the time since its attempt, since searches conclude in that time."""
 FOLLOW_UP_PAUSE_S = 0.04
 """After the solve of a step's attempt, in which its version is stored, committed and delivered without competition."""
+MERGE_WINDOW_US = 40_000
+"""An attempt waits for a known step that follows its own within this time, which is about half of a solve."""
+MAX_EARLY_START_COUNT = 2
+"""So many steps in a row start an attempt before the previous one has been solved and its pause has ended. Under
+continuous steps that would only cost CPU, and leave the searches no time."""
+MAX_UNSOLVED_COUNT = 2
 MAX_PENDING_STEP_COUNT = 256
 BACKLOG_INTERVAL_S = 0.17
 BACKLOG_PAUSE_S = 0.05
@@ -40,14 +46,17 @@ workers' idle time, but attempts that are over 250 ms apart take more rounds."""
 SLOW_ATTEMPT_S = 0.4
 MAX_BACKLOG_PAUSE_S = 0.45
 """The pause grows by half of the time by which attempts are slower: on a slow machine, searches are slow too."""
+BACKLOG_RAMP_S = 0.6
+"""The pause grows to its full length while a backlog lasts this long. It also ends when the searches do."""
 
 
 class AttemptPlan(NamedTuple):
     as_of_us: int
     lead_us: int | None
-    """As in RunAttempt."""
+    """From here on, the last fields of RunAttempt."""
     is_urgent: bool
     late_shards: tuple[int, ...]
+    is_paced: bool
 
 
 class _Watermark(NamedTuple):
@@ -60,6 +69,13 @@ class AttemptSchedule:
         self.extra_lag_us = 0
         """By which the newest attempt's as-of time trailed the clock beyond `as_of_lag_ms`."""
         self.has_search_backlog = False
+        self.are_searches_finished = False
+        """The workers with a backlog have done all of the searching that the newest attempt allows."""
+        self._unpaced_at_s = -math.inf
+        """The start of the newest attempt without a backlog."""
+        self._early_start_count = 0
+        """The newest attempts in a row whose steps came due during the previous step's attempt or pause."""
+        self._has_waiting_step = False
         self._min_lag_us = int(settings.as_of_lag_ms * 1000)
         self.min_interval_s = settings.version_interval_ms / 1000
         self._stall_timeout_s = STALL_TIMEOUT_S + polling_interval_s
@@ -109,10 +125,12 @@ class AttemptSchedule:
         """Note that the newest attempt is solved. Only the first call counts."""
         self._solved_at_s = min(self._solved_at_s, now_s)
 
-    def plan_attempt(self, now_s: float, clock_us: int, previous_as_of_us: int, is_due: bool) -> AttemptPlan | None:
+    def plan_attempt(
+        self, now_s: float, clock_us: int, previous_as_of_us: int, is_due: bool, unsolved_count: int
+    ) -> AttemptPlan | None:
         """Return the attempt that starts now, if any; with `is_due` there always is one. `min_interval_s` has passed.
 
-        Only a step after a quiet time starts before the previous attempt is solved, so that its frames are ready then.
+        A step's attempt can start before the previous one is solved, so that its frames are ready then.
         """
         newest_us = clock_us - self._min_lag_us
         oldest_us = newest_us - min(self.extra_lag_us + MAX_LAG_STEP_US, MAX_EXTRA_LAG_US)
@@ -127,13 +145,22 @@ class AttemptSchedule:
         max_step_us = max(reachable_us, oldest_us)
         due_steps_us = [time_us for time_us in self._step_times_us if time_us <= max_step_us]
         is_new_step = max(due_steps_us, default=0) > previous_as_of_us
-        is_isolated_step = is_new_step and self._step_started_at_s < self._started_at_s
-        if not (is_due or is_isolated_step or now_s >= self._get_due_time_s(bool(due_steps_us), is_new_step)):
+        follows_step = self._step_started_at_s == self._started_at_s
+        is_early = now_s < self._get_due_time_s(bool(due_steps_us), is_new_step)
+        is_urgent = is_new_step and (not follows_step or self._early_start_count < MAX_EARLY_START_COUNT)
+        if is_early and not (is_due or (is_urgent and unsolved_count < MAX_UNSOLVED_COUNT)):
+            self._has_waiting_step |= is_new_step
             return None
+        was_step_early = is_new_step and follows_step and (is_early or self._has_waiting_step)
+        self._early_start_count, self._has_waiting_step = (self._early_start_count + 1) * was_step_early, False
+        self._unpaced_at_s = self._unpaced_at_s if self.has_search_backlog else now_s
         target_us = complete_us
         if due_steps_us:
             first_step_us = min((time_us for time_us in due_steps_us if time_us > previous_as_of_us), default=0)
-            target_us = max(first_step_us, expected_us)
+            max_merged_us = min(first_step_us + MERGE_WINDOW_US, max(max_step_us, expected_us + MAX_LEAD_US))
+            target_us = max(
+                expected_us, first_step_us, *(item for item in self._step_times_us if item <= max_merged_us)
+            )
         if is_new_step:  # A step may lie anywhere in its millisecond.
             target_us = -(-target_us // 1000) * 1000
         as_of_us = max(max(target_us, oldest_us) // 1000 * 1000, previous_as_of_us + 1000)
@@ -143,7 +170,8 @@ class AttemptSchedule:
         if is_new_step:
             self._step_started_at_s = now_s
         lead_us = max(as_of_us - expected_us, 0) if as_of_us <= target_us else None
-        return AttemptPlan(as_of_us, lead_us, is_isolated_step and not self.has_search_backlog, late_shards)
+        is_paced = self.has_search_backlog
+        return AttemptPlan(as_of_us, lead_us, is_urgent and not is_paced, late_shards, is_paced)
 
     def _get_due_time_s(self, has_due_step: bool, is_new_step: bool) -> float:
         """A due step that is not new has arrived late, or was reported after its attempt had started."""
@@ -155,9 +183,11 @@ class AttemptSchedule:
             interval_s += STEP_NOTICE_S * bool(self._step_times_us)
         if not is_new_step and self._step_started_at_s == self._started_at_s:
             interval_s = max(interval_s, self._solved_at_s - self._started_at_s + FOLLOW_UP_PAUSE_S)
-        if not self.has_search_backlog:
+        if not self.has_search_backlog or self.are_searches_finished:
             return self._started_at_s + interval_s
         duration_s = max(self._solved_at_s - self._started_at_s, self.min_interval_s, BACKLOG_INTERVAL_S)
         excess_s = max(duration_s - max(SLOW_ATTEMPT_S, self.min_interval_s), 0.0)
         pause_s = min(BACKLOG_PAUSE_S + excess_s / 2, MAX_BACKLOG_PAUSE_S)
-        return self._started_at_s + max(interval_s, duration_s + pause_s)
+        pause_s += self._started_at_s + duration_s - self._solved_at_s
+        pause_s *= min((self._solved_at_s - self._unpaced_at_s) / BACKLOG_RAMP_S, 1.0)
+        return max(self._started_at_s + interval_s, self._solved_at_s + pause_s)

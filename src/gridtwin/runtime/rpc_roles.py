@@ -111,6 +111,7 @@ SENDER_ROLES: dict[str, tuple[Role, ...]] = {
     "AttemptSolved": ("worker",),
     "FramesDelayed": ("worker",),
     "RelayWatermark": ("api",),
+    "SearchesFinished": ("worker",),
     "SequencerHeartbeat": ("sequencer",),
     "SequencerStalled": ("sequencer",),
     "WorkerHeartbeat": ("worker",),
