@@ -59,6 +59,22 @@ def test_a_burst_of_three_times_the_noise_is_no_step():
     assert detect_steps(*batches) == []
 
 
+def test_the_end_of_a_burst_of_noise_is_no_step():
+    noisy = [(name, 0.0, value) for name, value in zip(POWER_SENSORS, (120.0, 80.0, 135.0, 65.0), strict=True)]
+    assert detect_steps(EARLIER, noisy, [(name, 1.9, 100.0) for name in POWER_SENSORS]) == []
+
+
+def test_a_sensor_without_redundancy_makes_no_step_in_a_noisy_gateway():
+    noisy = [(name, 0.0, value) for name, value in zip(POWER_SENSORS, (107.0, 93.0, 108.0, 94.0), strict=True)]
+    assert detect_steps(EARLIER, noisy, [("v", 0.1, 0.8)]) == []
+
+
+@pytest.mark.parametrize(("readings", "expected_times_s"), [([], []), ([("cb-change", 9.0, OPEN)], [9.0])])
+def test_after_an_outage_only_a_changed_position_is_a_step(readings, expected_times_s):
+    returned = [*readings, *((name, 9.0, 150.0) for name in POWER_SENSORS)]
+    assert detect_steps(EARLIER, returned) == [get_time_us(time_s) for time_s in expected_times_s]
+
+
 @pytest.mark.parametrize(("value", "expected_times_s"), [(100.0, []), (120.0, [0.0])])
 def test_a_new_detector_compares_with_the_table(value, expected_times_s):
     table = create_table([create_payload("gw-a", EARLIER)], as_of_s=-0.5)

@@ -10,6 +10,7 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array, RecordArray
 from gridtwin.jit import compile_leaf_kernel
+from gridtwin.model.frame import QuantityFlag
 from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE, MAX_EVENT_TIME_US, MAX_OFFSET_US, MAX_READING_COUNT
 from gridtwin.protocol.overrides import is_override
 from gridtwin.protocol.packing import create_scratch, decode_newest_readings, decode_readings
@@ -18,24 +19,29 @@ from gridtwin.telemetry.layout import TableLayout
 JUMP_SIGMAS = 16.0
 """Three standard deviations of a difference below the smallest step that freshness is promised for, 20 sigma."""
 AGREEMENT_SHARE = 0.3
-"""Of JUMP_SIGMAS: two sensors that have jumped confirm each other if their values are this close."""
+"""Of JUMP_SIGMAS: two sensors that have jumped confirm each other if their values are this close, and were before."""
 CONFIRMATION_WINDOW_US = 500_000
 """The reports of one event are spread over less than this."""
 OUTLIER_DECAY_US = 300_000
 MAX_TIMED_STEP_COUNT = 8
 """Bounds the work for a batch in which every sensor has jumped."""
 
+_ON_CHANGE_FLAG = int(QuantityFlag.ON_CHANGE)
 _NEWEST_DTYPE = np.dtype([("time_us", "<i8"), ("value", "<f4"), ("jump_limit", "<f4")])
 _JUMP_DTYPE = np.dtype([("previous_time_us", "<i8"), ("previous_value", "<f4"), ("sensor_index", "<i4")])
-_OUTLIER_DTYPE = np.dtype([("time_us", "<i8"), ("count", "<f8")])
+_LAST_JUMP_DTYPE = np.dtype([("time_us", "<i8"), ("previous_value", "<f8")])
+_OUTLIER_DTYPE = np.dtype([("time_us", "<i8"), ("count", "<f8"), ("scatter_count", "<f8")])
 
 
 class _Arrays(NamedTuple):
     newest: RecordArray
     """Each sensor's newest good reading. A table's slots trail it by the as-of lag."""
-    jump_time_us: Int64Array
+    last_jumps: RecordArray
+    """For each sensor, the time of its newest jump and the value before it."""
+    timing: RecordArray
     outliers: RecordArray
-    """For each gateway, a decaying count of the jumps that no redundant sensor confirmed: a burst of noise."""
+    """For each gateway, a decaying count of the jumps that no redundant sensor confirmed, and one of the
+    differences beyond AGREEMENT_SHARE. Both show a burst of noise."""
     gateway_sensor_start: IndexArray
     is_breaker: BoolArray
     sensor_quantity: IndexArray
@@ -48,24 +54,30 @@ class _Arrays(NamedTuple):
 
 
 @compile_leaf_kernel
-def _is_confirmed(arrays: _Arrays, sensor: int) -> bool:
-    """Whether a redundant sensor has just jumped to the same value, or there is none."""
+def _is_confirmed(arrays: _Arrays, sensor: int, is_gateway_quiet: bool) -> bool:
+    """Whether a redundant sensor has just jumped between the same two values, or there is none.
+
+    At the end of a burst of noise, sensors also jump to the same value, but from different ones. Within a burst, a
+    pair often agrees by chance, so a gateway that is not quiet needs three sensors.
+    """
     quantity, own = arrays.sensor_quantity[sensor], arrays.newest[sensor]
     members = arrays.members[arrays.member_start[quantity] : arrays.member_start[quantity + 1]]
-    scale = 1.0
+    scale, previous_value = 1.0, arrays.last_jumps[sensor]["previous_value"]
     for member in members:
         scale = member["scale"] if member["sensor_index"] == sensor else scale
+    peer_count = 0
     for member in members:
-        peer = member["sensor_index"]
-        if peer != sensor and abs(arrays.jump_time_us[peer] - own["time_us"]) <= CONFIRMATION_WINDOW_US:
-            limit = max(abs(own["jump_limit"] * scale), abs(arrays.newest[peer]["jump_limit"] * member["scale"]))
-            if abs(arrays.newest[peer]["value"] * member["scale"] - own["value"] * scale) <= AGREEMENT_SHARE * limit:
-                return True
-    return len(members) == 1
+        peer, peer_scale = member["sensor_index"], member["scale"]
+        if peer != sensor and abs(arrays.last_jumps[peer]["time_us"] - own["time_us"]) <= CONFIRMATION_WINDOW_US:
+            limit = max(abs(own["jump_limit"] * scale), abs(arrays.newest[peer]["jump_limit"] * peer_scale))
+            before = arrays.last_jumps[peer]["previous_value"] * peer_scale - previous_value * scale
+            after = arrays.newest[peer]["value"] * peer_scale - own["value"] * scale
+            peer_count += max(abs(before), abs(after)) <= AGREEMENT_SHARE * limit
+    return peer_count >= (min(len(members) - 1, 1) if is_gateway_quiet else 2)
 
 
 @compile_leaf_kernel
-def _select_steps(arrays: _Arrays, slots: RecordArray, gateway: int, jumps: RecordArray, time_us: int) -> int:
+def _select_steps(arrays: _Arrays, slots: RecordArray, gateway: int, jumps: RecordArray) -> int:
     """Move the `jumps` of one batch that are steps to the front, and return their count."""
     count = 0
     for index in range(len(jumps)):
@@ -74,20 +86,24 @@ def _select_steps(arrays: _Arrays, slots: RecordArray, gateway: int, jumps: Reco
         if slots[sensor]["stamp"] >> 8 > jump["previous_time_us"]:  # Detection has been off.
             jump["previous_time_us"], jump["previous_value"] = slots[sensor]["stamp"] >> 8, slots[sensor]["value"]
         newest = arrays.newest[sensor]
-        if jump["previous_time_us"] and abs(newest["value"] - jump["previous_value"]) > newest["jump_limit"]:
-            arrays.jump_time_us[sensor] = newest["time_us"]
+        # After an outage, a sensor differs from its expired reading by every step since then.
+        is_comparable = arrays.is_breaker[sensor] or arrays.timing[sensor]["flags"] & _ON_CHANGE_FLAG != 0
+        is_comparable |= newest["time_us"] - jump["previous_time_us"] <= 1000 * arrays.timing[sensor]["max_age_ms"]
+        is_comparable &= jump["previous_time_us"] != 0
+        if is_comparable and abs(newest["value"] - jump["previous_value"]) > newest["jump_limit"]:
+            last_jump = arrays.last_jumps[sensor]
+            last_jump["time_us"], last_jump["previous_value"] = newest["time_us"], jump["previous_value"]
             jumps[count] = jumps[index]
             count += 1
     step_count = breaker_count = 0
+    outliers = arrays.outliers[gateway]
     for index in range(count):
         sensor = jumps[index]["sensor_index"]
-        if arrays.is_breaker[sensor] or _is_confirmed(arrays, sensor):
+        if arrays.is_breaker[sensor] or _is_confirmed(arrays, sensor, outliers["scatter_count"] < 1):
             jumps[step_count] = jumps[index]
             step_count += 1
             breaker_count += arrays.is_breaker[sensor]
-    outliers = arrays.outliers[gateway]
-    outliers["count"] *= np.exp(-abs(time_us - outliers["time_us"]) / OUTLIER_DECAY_US)
-    outliers["time_us"], outliers["count"] = time_us, outliers["count"] + count - step_count
+    outliers["count"] += count - step_count
     return step_count if breaker_count or step_count > outliers["count"] else 0
 
 
@@ -101,7 +117,7 @@ def _find_step_time_us(arrays: _Arrays, payload: ByteArray, offset: int, steps: 
     for reading in arrays.readings[: decode_readings(payload, offset, arrays.readings)]:
         sensor, time_us = first_sensor + reading["wire_index"], header["base_time_us"] + (reading["stamp"] >> 8)
         newest = arrays.newest[sensor]
-        if time_us < first_us and arrays.jump_time_us[sensor] == newest["time_us"] and reading["stamp"] & 0xFF == 0:
+        if time_us < first_us and arrays.last_jumps[sensor]["time_us"] == newest["time_us"] and reading["stamp"] & 0xFF == 0:
             for step in steps:
                 is_new = abs(reading["value"] - newest["value"]) < abs(reading["value"] - step["previous_value"])
                 if step["sensor_index"] == sensor and time_us > step["previous_time_us"] and is_new:
@@ -116,19 +132,26 @@ def _detect_steps(arrays: _Arrays, slots: RecordArray, payload: ByteArray, min_t
         header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
         gateway, base_us = header["gateway_index"], header["base_time_us"]
         if header["newest_offset_us"] >= 0 and base_us + header["newest_offset_us"] >= min_time_us:
-            first_sensor, jump_count = arrays.gateway_sensor_start[gateway], 0
+            first_sensor, jump_count, scatter_count = arrays.gateway_sensor_start[gateway], 0, 0
             sensors, is_breaker = arrays.newest[first_sensor:], arrays.is_breaker[first_sensor:]
             for index in range(np.uint64(decode_newest_readings(payload, offset, MAX_OFFSET_US, is_breaker, readings))):
                 reading = readings[index]
                 newest, time_us = sensors[reading["wire_index"]], base_us + (reading["stamp"] >> 8)
                 if (time_us > newest["time_us"]) & (reading["stamp"] & 0xFF == 0):
-                    if (abs(reading["value"] - newest["value"]) > newest["jump_limit"]) | (newest["time_us"] == 0):
+                    difference = abs(reading["value"] - newest["value"])
+                    scatter_count += (difference > AGREEMENT_SHARE * newest["jump_limit"]) & (newest["time_us"] != 0)
+                    if (difference > newest["jump_limit"]) | (newest["time_us"] == 0):
                         jump = jumps[jump_count]
                         jump["previous_time_us"], jump["previous_value"] = newest["time_us"], newest["value"]
                         jump["sensor_index"] = first_sensor + reading["wire_index"]
                         jump_count += 1
                     newest["time_us"], newest["value"] = time_us, reading["value"]
-            step_count = _select_steps(arrays, slots, gateway, jumps[:jump_count], base_us) if jump_count else 0
+            outliers = arrays.outliers[gateway]
+            decay = np.exp(-abs(base_us - outliers["time_us"]) / OUTLIER_DECAY_US)
+            outliers["time_us"], outliers["count"] = base_us, decay * outliers["count"]
+            outliers["scatter_count"] *= decay
+            step_count = _select_steps(arrays, slots, gateway, jumps[:jump_count]) if jump_count else 0
+            outliers["scatter_count"] += scatter_count
             if step_count:
                 step_us = _find_step_time_us(arrays, payload, offset, jumps[: min(step_count, MAX_TIMED_STEP_COUNT)])
                 bounds_us[0], bounds_us[1] = min(bounds_us[0], step_us), max(bounds_us[1], step_us)
@@ -145,7 +168,8 @@ class StepDetector:
         newest["jump_limit"][groups.members["sensor_index"]] = JUMP_SIGMAS * sigma
         self._arrays = _Arrays(
             newest,
-            np.zeros(sensor_count, np.int64),
+            np.zeros(sensor_count, _LAST_JUMP_DTYPE),
+            layout.timing,
             np.zeros(len(layout.gateway_area), _OUTLIER_DTYPE),
             layout.gateway_sensor_start,
             layout.is_breaker,
