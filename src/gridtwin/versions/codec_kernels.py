@@ -3,7 +3,7 @@
 import numpy as np
 
 from gridtwin.arrays import ByteArray, FloatArray, Int64Array, RecordArray
-from gridtwin.intrinsics import store_word
+from gridtwin.intrinsics import load_word, store_word
 from gridtwin.jit import compile_inline_kernel, compile_kernel, compile_leaf_kernel
 from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.state import Reason
@@ -17,6 +17,8 @@ ANALOG_FIELD_COUNT = 3
 ENERGIZED_FIELD_COUNT = 3
 BREAKER_FIELD_COUNT = 8
 
+_BLOCK_SIZE = 64
+"""Most blocks of so many integers have one byte for each, and are converted by vector instructions."""
 _MANTISSA_BOUNDS = tuple(int((2 ** ((index + 0.5) / 5) - 1) * 2**52) for index in range(5))
 
 
@@ -164,41 +166,81 @@ def restore_state(
         item["reason"] = image[offset + 2 * count + row]
 
 
+@compile_leaf_kernel
+def _write_varints(integers: Int64Array, data: ByteArray) -> int:
+    """Return the number of bytes written."""
+    size = np.uint64(0)
+    for start in range(0, len(integers), _BLOCK_SIZE):
+        block, output, bits = integers[start : start + _BLOCK_SIZE], data[size:], 0
+        for index in range(np.uint64(len(block))):
+            code = (block[index] << 1) ^ (block[index] >> 63)
+            output[index], bits = code, bits | code
+        if 0 <= bits < 1 << 7:
+            size += np.uint64(len(block))
+            continue
+        for index in range(np.uint64(len(block))):
+            code = (block[index] << 1) ^ (block[index] >> 63)
+            while code >= 1 << 21:
+                data[size] = (code & 127) | 128
+                size += np.uint64(1)
+                code >>= 7
+            # Without a branch, because the length of a noisy value is unpredictable.
+            has_second, has_third = np.int64(code >= 1 << 7), np.int64(code >= 1 << 14)
+            word = code & 127 | (code >> 7 & 127) << 8 | code >> 14 << 16 | has_second << 7 | has_third << 15
+            store_word(data, np.int64(size), word)
+            size += np.uint64(1 + has_second + has_third)
+    return int(size)
+
+
 @compile_kernel
 def pack_differences(image: Int64Array, base: Int64Array) -> ByteArray:
     """Return image - base as zigzag LEB128 varints. A `base` shorter than `image` is extended with zeros."""
-    data = np.empty(10 * len(image) + 8, np.uint8)
-    size = 0
-    for index in range(np.uint64(len(image))):
-        difference = image[index] - base[index] if index < len(base) else image[index]
-        code = (difference << 1) ^ (difference >> 63)
-        while code >= 1 << 21:
-            data[size] = (code & 127) | 128
-            size += 1
-            code >>= 7
-        # Without a branch, because the length of a noisy value is unpredictable.
-        has_second, has_third = np.int64(code >= 1 << 7), np.int64(code >= 1 << 14)
-        word = code & 127 | (code >> 7 & 127) << 8 | code >> 14 << 16 | has_second << 7 | has_third << 15
-        store_word(data, size, word)
-        size += 1 + int(has_second + has_third)
-    return data[:size]
+    data, differences = np.empty(10 * len(image) + 8, np.uint8), np.empty_like(image)
+    base_count = np.uint64(min(len(base), len(image)))
+    for index in range(base_count):
+        differences[index] = image[index] - base[index]
+    for index in range(base_count, np.uint64(len(image))):
+        differences[index] = image[index]
+    return data[: _write_varints(differences, data)]
 
 
-@compile_kernel
+@compile_inline_kernel
+def _read_varint(data: ByteArray, position: int) -> tuple[int, int]:
+    """Return the varint at `position` and its end, which is -1 if it is malformed."""
+    word = load_word(data, position) if position + 8 <= len(data) else -1
+    if word & 0x808080 != 0x808080:
+        has_second = word >> 7 & 1
+        has_third = word >> 15 & has_second
+        code = word & 127 | (word >> 1 & 127 << 7) * has_second | (word >> 2 & 127 << 14) * has_third
+        return code, position + 1 + has_second + has_third
+    code = 0
+    for shift in range(0, 7 * min(9, len(data) - position), 7):
+        byte = np.int64(data[position])
+        position += 1
+        code |= (byte & 127) << shift
+        if byte < 128:
+            return code, position
+    return 0, -1
+
+
+@compile_leaf_kernel
 def unpack_differences(data: ByteArray, base: Int64Array, image: Int64Array) -> bool:
     """Invert `pack_differences` into `image`. Returns whether `data` holds exactly len(image) integers."""
     position = 0
-    for index in range(len(image)):
-        code, shift = 0, 0
-        while True:
-            if position == len(data) or shift > 56:
+    for start in range(0, len(image), _BLOCK_SIZE):
+        block = image[start : start + _BLOCK_SIZE]
+        source, bits = data[position : position + len(block)], 0
+        for index in range(np.uint64(len(source))):
+            code = np.int64(source[index])
+            block[index], bits = (code >> 1) ^ -(code & 1), bits | code
+        if bits < 1 << 7 and len(source) == len(block):
+            position += len(block)
+            continue
+        for index in range(np.uint64(len(block))):
+            code, position = _read_varint(data, position)
+            if position < 0:
                 return False
-            byte = np.int64(data[position])
-            position += 1
-            code |= int(byte & 127) << shift
-            if byte < 128:
-                break
-            shift += 7
-        difference = (code >> 1) ^ -(code & 1)
-        image[index] = difference + base[index] if index < len(base) else difference
+            block[index] = (code >> 1) ^ -(code & 1)
+    for index in range(np.uint64(min(len(base), len(image)))):
+        image[index] += base[index]
     return position == len(data)
