@@ -117,7 +117,11 @@ def _find_step_time_us(arrays: _Arrays, payload: ByteArray, offset: int, steps: 
     for reading in arrays.readings[: decode_readings(payload, offset, arrays.readings)]:
         sensor, time_us = first_sensor + reading["wire_index"], header["base_time_us"] + (reading["stamp"] >> 8)
         newest = arrays.newest[sensor]
-        if time_us < first_us and arrays.last_jumps[sensor]["time_us"] == newest["time_us"] and reading["stamp"] & 0xFF == 0:
+        if (
+            time_us < first_us
+            and arrays.last_jumps[sensor]["time_us"] == newest["time_us"]
+            and reading["stamp"] & 0xFF == 0
+        ):
             for step in steps:
                 is_new = abs(reading["value"] - newest["value"]) < abs(reading["value"] - step["previous_value"])
                 if step["sensor_index"] == sensor and time_us > step["previous_time_us"] and is_new:
