@@ -188,7 +188,7 @@ def test_a_step_right_after_another_waits_for_at_most_half_a_solve(distance_s, m
         for _ in range(30):
             for pause_s in (distance_s, world.generator.uniform(0.7, 0.9)):
                 step_times_us.append(world.get_clock_us())
-                world.loop.call_later(0.015, lambda time_us=step_times_us[-1]: world.step_times_us.append(time_us))
+                world.loop.call_later(0.005, lambda time_us=step_times_us[-1]: world.step_times_us.append(time_us))
                 await asyncio.sleep(pause_s)
 
     world = run_simulation(run_scenario, 0)
