@@ -82,6 +82,8 @@ class Tracer:
         as_of_us = find_as_of_time(arguments, options) or self._solving_as_of_us
         if name in ("fetched", "committing"):
             self._solving_as_of_us = as_of_us
+        if name == "received" and getattr(arguments[1], "is_paced", False):
+            self.add_mark("paced", arguments, options)
         system_s = resource.getrusage(resource.RUSAGE_THREAD).ru_stime
         queued_s = int(os.pread(self._schedstat, 100, 0).split()[1]) / 1e9
         self._marks.append((name, as_of_us, time.time(), time.thread_time(), system_s, queued_s, self._search_s))

@@ -19,10 +19,11 @@ WORKER_PHASES = {
 }
 """Each phase and the mark that ends it. Further rounds count as labels."""
 STEP_MARKS = (
-    *("started", "building", "built", "fetched", "solved", "labelled"),
-    *("encoded", "stored", "swapped", "committed", "notified", "served"),
+    *("started", "building", "fetched", "solved", "labelled"),
+    *("encoded", "stored", "swapped", "committed", "served"),
 )
-"""`building` and `built` are of each replica's first response."""
+"""`building` is of each replica's first response; the column `first` has the earliest replica's. The column `disk` has
+the longest synchronous write since the last flush, and `previous` the end of the previous version's solve."""
 SLOWEST_STEP_COUNT = 6
 WALL, CPU, SYSTEM, QUEUED, SEARCH = range(5)
 FIGURES = {
@@ -65,13 +66,14 @@ class Trace:
         self.start_us, self.end_us = self.clients[0]["interval_us"]
         self.marks = defaultdict(lambda: defaultdict(dict))
         """By as-of time, name and node: the counters of the first such mark."""
-        self.writes = defaultdict(list)
+        self.writes, self.write_intervals = defaultdict(list), []
         for path in sorted(set(directory.glob("*.jsonl")) - set(directory.glob("clients-*"))):
             for name, as_of_us, *counters in (mark for marks in read_lines(path) for mark in marks):
                 if name != "written":
                     self.marks[as_of_us][name].setdefault(path.stem, 1e3 * np.array(counters))
                 elif self.start_us <= 1e6 * counters[0] < self.end_us:
                     self.writes[path.stem.rpartition("-")[0]].append(1e3 * counters[1])
+                    self.write_intervals.append([1e3 * counters[0], 1e3 * sum(counters)])
         self.receipts = defaultdict(list)
         for as_of_us, received_at_us in (update for client in self.clients for update in client["updates"]):
             self.receipts[as_of_us].append(received_at_us / 1e3)
@@ -111,12 +113,19 @@ class Trace:
             if as_of_us in first_flushes_us:
                 times = [max(self.get_times(previous_us, "labelled"), default=np.nan), as_of_us / 1e3]
                 times += [max(self.get_times(as_of_us, name), default=np.nan) for name in STEP_MARKS]
-                rows.append(np.array([*times, max(self.receipts[as_of_us])]) - first_flushes_us[as_of_us] / 1e3)
+                first_build = min(self.get_times(as_of_us, "building"), default=np.nan)
+                times = [*times[:3], first_build, *times[3:], max(self.receipts[as_of_us])]
+                starts, ends = np.array(self.write_intervals).T
+                disk_ms = (ends - starts)[(starts < times[-1]) & (ends > as_of_us / 1e3 + 100)].max(initial=0)
+                is_paced = bool(self.marks[as_of_us]["paced"])
+                rows.append([is_paced, disk_ms, *(np.array(times) - first_flushes_us[as_of_us] / 1e3)])
         rows.sort(key=lambda row: row[-1])
-        print(f"{len(rows)} step versions: previous_labelled as_of", *STEP_MARKS, "clients")
+        paced_count = sum(bool(self.marks[as_of_us]["paced"]) for as_of_us in self.versions)
+        print(f"{len(rows)} step versions, {paced_count} of all paced:", "paced disk previous as_of started", end=" ")
+        print("first", *STEP_MARKS[1:], "clients")
         print("median", format_row(np.median(rows, axis=0)))
         for row in rows[-SLOWEST_STEP_COUNT:]:
-            print("slow", format_row(row))
+            print(format_row(row))
 
     def print_phases(self):
         """Print medians over versions for the completion times, and means for the use of time and the tail's causes."""
