@@ -7,6 +7,7 @@ from gridtwin.intrinsics import load_word, store_word
 from gridtwin.jit import compile_inline_kernel, compile_kernel, compile_leaf_kernel
 from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.state import Reason
+from gridtwin.protocol.bit_fields import to_int64
 
 SIGMA_STEPS = np.array([0.0, *(0.25 * 2 ** (code / 10) for code in range(1, 256))])
 """The sigma of each one-byte code, in steps of the value's quantization."""
@@ -215,7 +216,7 @@ def _read_varint(data: ByteArray, position: int) -> tuple[int, int]:
         return code, position + 1 + has_second + has_third
     code = 0
     for shift in range(0, 7 * min(9, len(data) - position), 7):
-        byte = np.int64(data[position])
+        byte = to_int64(data[position])
         position += 1
         code |= (byte & 127) << shift
         if byte < 128:
@@ -231,7 +232,7 @@ def unpack_differences(data: ByteArray, base: Int64Array, image: Int64Array) -> 
         block = image[start : start + _BLOCK_SIZE]
         source, bits = data[position : position + len(block)], 0
         for index in range(np.uint64(len(source))):
-            code = np.int64(source[index])
+            code = to_int64(source[index])
             block[index], bits = (code >> 1) ^ -(code & 1), bits | code
         if bits < 1 << 7 and len(source) == len(block):
             position += len(block)
