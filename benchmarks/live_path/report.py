@@ -45,6 +45,8 @@ FIGURES = {
     "whatif95": "what_if_p95_s",
     "history50": "history_p50_s",
     "history95": "history_p95_s",
+    "missing": "max_missing_fraction",
+    "recovery": "core_limit_recovery_s",
     "violations": "violation_count",
     "cores": "server_cores",
     **{role: f"role_{role}_cores" for role in ("log", "worker", "etcd", "api", "history", "whatif")},
