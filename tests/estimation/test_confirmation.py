@@ -117,6 +117,7 @@ def test_sections_are_read_back_and_do_not_disturb_the_rest_of_a_checkpoint(size
     "seed",
     [
         pytest.param(300050, id="E1: only older scans contradict the first reading after a load step"),
+        pytest.param(460593, id="E1: old scans refute a tap that has moved since"),
         pytest.param(200916, id="E6: a load's change is missed until its slow scan"),
         pytest.param(350112, id="E6: one wrong location explains two changes in one scan interval"),
         pytest.param(441025, id="E16: a stuck capacitor in bursts of noise"),

@@ -1,4 +1,4 @@
-"""A line with a small flow keeps its known position while its area searches."""
+"""A line with a small flow keeps its known position while its area searches, unless its meters suggest an opening."""
 
 import pytest
 
@@ -33,3 +33,15 @@ def test_a_small_flow_that_continues_is_shown_closed(flow_sigmas):
     timeline.advance(7)
     labels = [sample.state.breakers["label"][timeline.find_breaker(WEAK_LINE_ID, 0)] for sample in timeline.samples]
     assert labels.count(Label.UNKNOWN) <= len(labels) // 10
+
+
+@pytest.mark.parametrize("flow_sigmas", [2.1, 2.7])
+def test_a_small_flow_that_stops_behind_stuck_statuses_is_not_shown_closed(flow_sigmas):
+    """The wrong voltage `s0` keeps the area searching. The weak line's meters have almost no noise."""
+    timeline = create_timeline(flow_sigmas)
+    timeline.advance(2)
+    timeline.freeze_sensors("cb3from", "cb3to")
+    timeline.switch_branch(WEAK_LINE_ID, False)
+    timeline.filters |= {"s0": lambda value: value + 0.05} | dict.fromkeys(["s7", "s8"], lambda value: value / 100)
+    timeline.advance(7)
+    assert timeline.list_lasting_errors(5.0) == []

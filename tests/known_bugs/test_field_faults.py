@@ -13,20 +13,10 @@ def mark_open_bug(reason):
     return pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason)
 
 
-def create_case(reason, *values):
-    return pytest.param(*values, marks=mark_open_bug(reason), id=reason.partition(":")[0])
-
-
-@pytest.mark.parametrize(
-    ("seed", "failure"),
-    [
-        create_case("E1: old scans refute a tap that has moved since", 460593, "false_value"),
-        create_case("E11: values that the readings determine are withheld", 200023, "coverage"),
-    ],
-)
-async def test_a_random_instance_keeps_the_promises(seed, failure):
-    result = await replay_seed(seed)
-    assert failure not in result.list_failures(), result.examples
+@mark_open_bug("E11: values that the readings determine are withheld")
+async def test_a_random_instance_keeps_the_coverage():
+    result = await replay_seed(200023)
+    assert "coverage" not in result.list_failures(), result.examples
 
 
 @mark_open_bug("E2: a gateway that freezes with its noise keeps a tripped branch closed for 6 s")

@@ -357,6 +357,7 @@ class Area:
             return State(*tables, state.rejections)
         state = self._labeller.label_estimate(frame, self.solver.structure, tie_table, is_grid_silent, tables)
         reported = frame.quantities, frame.breakers
+        self.final_checks.set_search_wait(self.explainer.waited_us)
         check_state(
             self.final_checks,
             tables,

@@ -18,7 +18,7 @@ from gridtwin.estimation.explanations.equations import CLOSED_BRANCH
 from gridtwin.estimation.explanations.hypotheses import GATEWAY_KINDS, KNOWN_CHANGE, Explanation, Hypothesis, Kind
 from gridtwin.estimation.explanations.model_errors import close_outer_loops, compute_angle_variances, score_model_levels
 from gridtwin.estimation.explanations.newer_readings import find_unconfirmed_faults
-from gridtwin.estimation.explanations.openings import bound_openings
+from gridtwin.estimation.explanations.openings import bound_openings, find_marginal_openings
 from gridtwin.estimation.explanations.positions import compute_position_ages_us, resolve_positions
 from gridtwin.estimation.explanations.protection import find_angle_conflicts, measure_protection_variances
 from gridtwin.estimation.explanations.reductions import (
@@ -35,6 +35,7 @@ from gridtwin.estimation.explanations.transformations import check_transformatio
 from gridtwin.estimation.explanations.unknown_settings import find_estimated_settings
 from gridtwin.estimation.explanations.zeros import find_unrefuted_readings
 from gridtwin.estimation.network.layout import (
+    ALL_HYPOTHESES,
     BOTH_CLOSED,
     CLOSED,
     CORRECTION_DTYPE,
@@ -123,7 +124,7 @@ def conclude_search(
     # No reading is ever corrected, so a reversed gateway's powers are discarded.
     assumptions = hypotheses.create_assumptions(frozenset(h for h in shared if h.kind != Kind.REVERSED_GATEWAY))
     is_reversed = any(item.kind == Kind.REVERSED_GATEWAY for item in shared)
-    lasting, obsolete, is_rejected = _divide_variances(search, plausible, shared, established)
+    lasting, obsolete, is_rejected = _divide_variances(search, plausible, shared)
     was_trusted = np.zeros_like(is_rejected)
     was_trusted[source.elements] = ~was_rejected[source.source_elements]
     is_unconfirmed, change_variances = yield from find_unconfirmed_faults(search, was_trusted)
@@ -141,7 +142,7 @@ def conclude_search(
     )
     reports = _select_reports(search, shared, disturbances, obsolete, is_near)
     openings = find_openings(is_near)
-    reports[openings] = UNREPORTED
+    reports[openings] = reports[find_marginal_openings(search, is_near)] = UNREPORTED
     # The trip that a frozen gateway has missed may have left the far status stuck too.
     is_disputed = match_values(hypotheses.branch_ends["gateway"], [item.subject for item in frozen])
     reports[is_disputed[:, ::-1] & (reports == CLOSED)] = UNREPORTED
@@ -149,6 +150,7 @@ def conclude_search(
     if analysis is None or not analysis.fit.is_converged or len(plausible) > 1 or not reports.all() or is_reversed:
         analysis, positions = yield from resolve_positions(search, assumptions, reports)
     positions[_find_overruled_branches(search, frozen, positions)] |= BOTH_CLOSED
+    positions[_find_predicted_closings(search) & (positions == BOTH_CLOSED)] = ALL_HYPOTHESES
     positions[_find_required_branches(search, shared, analysis) & (positions > 0)] |= BOTH_CLOSED
     if hypotheses.signatures.zeros.outage_gateways:
         is_rejected &= ~find_unrefuted_readings(region, hypotheses.evidence, hypotheses.signatures.zeros, analysis)
@@ -297,6 +299,17 @@ def _find_overruled_branches(search: Search, frozen: Explanation, positions: Byt
     return np.asarray(is_blamed & (positions > 0))
 
 
+def _find_predicted_closings(search: Search) -> BoolArray:
+    """Return the doubted branches beside readings that `alignment` has advanced, for which it took them as closed."""
+    region, ends, readings = search.scorer.region, search.hypotheses.branch_ends, search.scorer.evidence.readings
+    is_advanced, stop = readings["shift_variance"] > 0, 2 * region.branch_count
+    flows = readings[2 * region.bus_count :][:stop, 0]
+    has_flow = (flows["value"] ** 2 > parameters.SENSOR_COST * flows["variance"]) & (flows["shift_variance"] == 0)
+    is_predicted = region.mark_buses(is_advanced)[region.layout.end_bus[:stop]].reshape(-1, 2)
+    is_doubted = reduce_any(ends["may_have_opened"] & (ends["report"] == UNREPORTED))
+    return np.asarray(is_doubted & reduce_any(is_predicted) & ~reduce_any(has_flow.reshape(-1, 2)))
+
+
 def _find_required_branches(search: Search, shared: Explanation, analysis: Analysis) -> BoolArray:
     """Return the branches that may supply a live part although one end reports OPEN, since their flows are unknown."""
     scorer, region = search.scorer, search.scorer.region
@@ -336,7 +349,7 @@ def _find_hidden_faults(search: Search, shared: Explanation, established: Explan
 
 
 def _divide_variances(
-    search: Search, plausible: list[Explanation], shared: Explanation, established: Explanation
+    search: Search, plausible: list[Explanation], shared: Explanation
 ) -> tuple[FloatArray, FloatArray, BoolArray]:
     """Return the readings' lasting and obsolete variances, and which of their sensors are at fault."""
     hypotheses, bus_count = search.hypotheses, search.scorer.region.bus_count
@@ -371,10 +384,10 @@ def _divide_variances(
             is_old = is_old and not hypotheses.has_reported_since_change(subject)  # Its next flush is no better.
         else:
             is_transformed = hypotheses.evidence.readings["is_transformed"].flat[rows]
-            is_old = bool((hypotheses.is_obsolete.flat[rows] & ~is_transformed).all())
+            is_obsolete = bool((hypotheses.is_obsolete.flat[rows] & ~is_transformed).all())
             is_near = late_hop_counts[hypotheses.find_buses(hypothesis)].min() <= parameters.CLUSTER_HOP_COUNT
-            is_faulty = bool(is_transformed.all()) or (hypothesis in likeliest and not (is_old or is_near))
-            is_old &= hypothesis not in established  # A fault that precedes the change outlasts the next report.
+            is_faulty = bool(is_transformed.all()) or (hypothesis in likeliest and not (is_obsolete or is_near))
+            is_old = False  # Its next report may repeat the error without leaving a residual.
         target = obsolete if is_old else lasting
         target.flat[rows] = np.maximum(target.flat[rows], variances)
         is_rejected.flat[rows] |= is_faulty

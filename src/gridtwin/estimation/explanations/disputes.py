@@ -12,7 +12,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, ByteArray, RecordArray
+from gridtwin.arrays import BoolArray, ByteArray, Int64Array, RecordArray
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.hypotheses import STATUS_KINDS, Explanation, Hypotheses, Hypothesis, Kind
 from gridtwin.estimation.explanations.reductions import (
@@ -234,12 +234,24 @@ def _may_be_symptom(hypotheses: Hypotheses, hypothesis: Hypothesis) -> bool:
     if hypothesis.kind in (Kind.SENSOR, Kind.METER):
         rows = hypotheses.get_effect(hypothesis)[0]
         is_explained = hypotheses.evidence.readings["is_transformed"].flat[rows] | hypotheses.is_noisy.flat[rows]
-        return not (is_explained.any() or match_values(hypotheses.swapped_rows, rows).any())
+        if is_explained.any() or match_values(hypotheses.swapped_rows, rows).any():
+            return False
+        return not (hypotheses.has_step(hypothesis) and _is_step_isolated(hypotheses, rows))
     if hypothesis.kind == Kind.FAILED_GATEWAY:
         is_marked = hypotheses.has_failure_signature(hypothesis.subject)
         is_transformed = hypotheses.evidence.readings["is_transformed"][hypotheses.gateways == hypothesis.subject]
         return not (is_marked or is_transformed.any()) and len(hypotheses.find_buses(hypothesis)) > 0
     return hypothesis.kind in (Kind.LOAD, Kind.IMPEDANCE, Kind.POSITION)
+
+
+def _is_step_isolated(hypotheses: Hypotheses, rows: Int64Array) -> bool:
+    """Return whether only one of `rows` has stepped, and no other reading nearby at that time, as for no trip."""
+    readings, region = hypotheses.evidence.readings.ravel(), hypotheses.region
+    own, others = readings[rows[readings["step_size"][rows].argmax()]], np.flatnonzero(readings["step_size"] > 0)
+    hop_counts = region.hop_counts[region.element_bus[rows[0] // 2], region.element_bus[others // 2]]
+    steps = readings[others[hop_counts <= parameters.CLUSTER_HOP_COUNT]]
+    gaps_us = np.maximum(own["step_age_us"] - steps["step_window_us"], steps["step_age_us"] - own["step_window_us"])
+    return bool(np.count_nonzero(gaps_us < parameters.EVENT_SPREAD_US) == 1)
 
 
 def _is_only_witness(search: Search, gateway: int, is_later: BoolArray, faults: Explanation) -> Steps[bool]:

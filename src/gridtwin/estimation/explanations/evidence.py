@@ -22,6 +22,7 @@ READING_DTYPE = np.dtype(
         ("first_age_us", "<i4"),  # Of the first reading that the area has seen, before which no step is known.
         ("estimate", "<f4"),  # The previous one, as an operating point for sensitivities; also without a sensor.
         ("step_size", "<f4"),  # Of the sensor's latest step, as a magnitude; 0 without one.
+        ("latest_step_size", "<f4"),  # The same at any age, because a fault outlasts STEP_MEMORY_US.
         ("step_age_us", "<i4"),
         ("step_window_us", "<i4"),  # The age of the reading before the step.
         ("gateway", "<i4"),  # In the whole system; -1 without a sensor.

@@ -15,6 +15,7 @@ from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.energization import find_idle_buses, find_live_readings
 from gridtwin.estimation.explanations.equations import CLOSED_BRANCH
 from gridtwin.estimation.explanations.hypotheses import Explanation, Kind
+from gridtwin.estimation.explanations.protection import find_near_branches
 from gridtwin.estimation.explanations.reductions import (
     compute_median,
     reduce_all,
@@ -34,6 +35,21 @@ class Bounds(NamedTuple):
     is_bounded: BoolArray
     variances: FloatArray
     """What their openings add to the variance of each reading element's estimate."""
+
+
+def find_marginal_openings(search: Search, is_near: BoolArray) -> BoolArray:
+    """Return the closed branches at the buses with `is_near` whose meters bring their opening within the margin.
+
+    Such a flow is too small for a search to prefer that, but a wrong position has no sigma to cover it.
+    """
+    region, analysis = search.scorer.region, search.get_analysis(search.best)
+    if analysis is None or not is_near.any():
+        return np.zeros(region.branch_count, np.bool_)
+    flows = slice(2 * region.bus_count, 2 * (region.bus_count + region.branch_count))
+    readings, weights = analysis.assumptions.measured[flows], analysis.weights[flows]
+    gains = (weights * (analysis.residuals[flows] ** 2 - readings**2)).reshape(-1, 4) @ np.ones(4)
+    is_closed = (analysis.assumptions.models == CLOSED_BRANCH) & find_near_branches(search, is_near)
+    return np.asarray(is_closed & (gains > parameters.STATUS_COST - parameters.MARGIN))
 
 
 def bound_openings(

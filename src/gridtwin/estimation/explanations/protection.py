@@ -38,9 +38,9 @@ def measure_protection_variances(
     variances = np.zeros((scorer.region.layout.constraint_start, 2))
     may_have_moved = is_near | _find_reactive_events(search)
     has_suspect_impedance = is_near | find_angle_conflicts(search)
-    if not (may_have_moved | has_suspect_impedance).any():
-        return variances
     bounds = bound_errors(analysis.weights, analysis.weights * analysis.residuals, analysis.variances)
+    if not ((may_have_moved | has_suspect_impedance).any() or _find_unchecked_steps(search, bounds).any()):
+        return variances
     shunt_errors = _bound_shunt_errors(search, analysis) * may_have_moved
     errors = _bound_row_errors(search, analysis, bounds, is_near, shunt_errors)
     if line_powers.any():
@@ -207,6 +207,14 @@ def _bound_noise_errors(search: Search) -> FloatArray:
     return errors
 
 
+def _find_unchecked_steps(search: Search, bounds: FloatArray) -> BoolArray:
+    """Return the readings whose latest step is large, if no other reading tells it from a sensor fault."""
+    readings = search.scorer.evidence.readings
+    sizes = readings["latest_step_size"]
+    is_large = sizes > parameters.MIN_LONE_STEP_SIGMAS * readings["sensor_sigma"]
+    return np.asarray(is_large & (sizes < bounds[: len(sizes)]) & search.hypotheses.has_reading)
+
+
 def _bound_row_errors(
     search: Search, analysis: Analysis, bounds: FloatArray, is_near: BoolArray, shunt_errors: FloatArray
 ) -> FloatArray:
@@ -216,8 +224,8 @@ def _bound_row_errors(
 
     # A sensor's fault begins with a step of the size of its error.
     readings, injections = slice(0, layout.constraint_start), slice(region.bus_count, 2 * region.bus_count)
-    step_sizes = np.maximum(scorer.evidence.readings["step_size"], _bound_noise_errors(search))
-    step_sizes *= is_near[region.element_bus, None]
+    step_sizes = np.maximum(scorer.evidence.readings["latest_step_size"], _bound_noise_errors(search))
+    step_sizes *= is_near[region.element_bus, None] | _find_unchecked_steps(search, bounds)
     errors[readings] = np.minimum(bounds[readings], step_sizes)
 
     constraints, buses = slice(layout.constraint_start, layout.prior_start), layout.constrained_buses

@@ -12,7 +12,7 @@ import numpy as np
 from gridtwin.arrays import BoolArray, Int64Array
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.hypotheses import Explanation, Hypotheses, Hypothesis, Kind
-from gridtwin.estimation.explanations.score import Fit
+from gridtwin.estimation.explanations.score import Analysis, Fit
 from gridtwin.estimation.explanations.search import Search, Steps
 
 MIN_ERROR_RATIO = 0.9
@@ -41,7 +41,11 @@ def check_transformations(search: Search, explanation: Explanation) -> Steps[Tra
         errors = np.abs(values - assumptions.measured.flat[rows] + analysis.residuals.flat[rows])
         sigmas = np.sqrt(scorer.variances.flat[rows] + analysis.variances.flat[rows])
         is_fault_refuted = MIN_ERROR_RATIO * np.abs(values) - errors > parameters.REFUTATION_SIGMAS * sigmas
-        is_agreeing = errors < parameters.READMISSION_SIGMAS * sigmas
+        # The readings of a swap confirm each other, once a correct one that contradicts them is discarded.
+        is_agreeing = MIN_ERROR_RATIO * np.abs(values) > _measure_discarded_error(
+            search, analysis, is_transformed, rows
+        )
+        is_agreeing &= errors < parameters.READMISSION_SIGMAS * sigmas
         # Recent steps of one group have one cause, so one reading can clear those that nothing checks.
         is_recent = hypotheses.evidence.readings["step_size"].flat[rows] > 0
         is_fault_refuted |= is_recent & (is_recent & is_agreeing & is_fault_refuted).any()
@@ -50,6 +54,16 @@ def check_transformations(search: Search, explanation: Explanation) -> Steps[Tra
             is_confirmed.flat[rows] = False
     rows = np.flatnonzero(is_transformed & ~is_confirmed)
     return Transformations(frozenset(Hypothesis(Kind.SENSOR, row) for row in rows.tolist()), is_confirmed)
+
+
+def _measure_discarded_error(search: Search, analysis: Analysis, is_transformed: BoolArray, rows: Int64Array) -> float:
+    """Return the largest residual of the discarded power readings beside `rows` that have not stepped."""
+    region, hypotheses, stop = search.scorer.region, search.hypotheses, len(is_transformed)
+    is_near = region.hop_counts[region.element_bus[rows // 2]].min(axis=0)[region.element_bus] <= 1
+    is_near[: region.bus_count] = False
+    is_discarded = np.isinf(analysis.assumptions.added_variances[:stop]) & hypotheses.has_reading & ~is_transformed
+    is_discarded &= is_near[:, None] & (hypotheses.evidence.readings["step_size"] == 0)
+    return float(np.abs(analysis.residuals[:stop][is_discarded]).max(initial=0.0))
 
 
 def _fits_reversal(search: Search, explanation: Explanation, rows: Int64Array, fit: Fit) -> Steps[bool]:

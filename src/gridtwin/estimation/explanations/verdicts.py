@@ -67,6 +67,7 @@ def write_evidence(
         for part in range(2):
             target, index = evidence.readings[element, part], 2 * _find_element(tables, element) + part
             target.variance, target.step_size, target.gateway, target.sensor_sigma = math.inf, 0.0, -1, 0.0
+            target.latest_step_size = 0.0
             target.estimate = tables.estimates[index] if index >= 0 else 0.0
             if element < own_count:
                 bus = tables.buses[element]
@@ -97,9 +98,9 @@ def write_evidence(
                 elif fact.flags & _SCANNED == 0:
                     reported_age_us = min(gateway_age_us[past.gateway], STEP_MEMORY_US) + EVENT_SPREAD_US
                     target.confirmed_age_us = min(fact.oldest_age_us, reported_age_us)
+                target.latest_step_size = min(fact.step_size, MAX_READING_PU)
                 if as_of_us - fact.step_time_us <= STEP_MEMORY_US:
-                    target.step_size = min(fact.step_size, MAX_READING_PU)
-                    target.open_step_size = target.step_size
+                    target.step_size = target.open_step_size = target.latest_step_size
                     target.step_age_us = _get_age(as_of_us, fact.step_time_us)
                     target.step_window_us = _get_age(as_of_us, fact.step_start_us)
     for index in range(len(tables.ends)):

@@ -4,7 +4,7 @@ It changes no value. Whichever explanation the estimator has chosen, each sigma 
 
 1. The quantity's own reading is right, unless its sensor is rejected. So is that of a flow from which it follows.
 2. An injection whose reading is over 5 s old has stepped since, and with it an equally old flow that supplies it.
-3. A change of the value is wrong, until readings from after its publication confirm it.
+3. A change of the value is wrong, until readings from after its publication confirm it, and no search is pending.
 4. A doubt that has widened the sigma still holds, until the readings of that time are replaced.
 
 The last two need a series of live versions. `history.hindsight` is their form for a past state.
@@ -51,6 +51,8 @@ HELD_SIGMA_SHARE = 0.25
 OLD_HELD_SIGMA_SHARE = 0.8
 """Derived: the same for readings that are over 5 s old, and so confirm no value of the last 5 s. The estimator covers a
 doubt with 4 sigmas, and this share covers it with COVERING_SIGMAS."""
+MAX_HELD_SIGMA_MW = 15.0
+"""Fitted, beside OLD_READING_SHARE of the value. A larger sigma has only said that the value was as good as unknown."""
 MIN_VOLTAGE_ERROR_PU, MIN_POWER_ERROR_MW = 0.01, 5.0
 """Derived: a smaller error is no false value."""
 OLD_READING_SHARE = 0.05
@@ -196,7 +198,8 @@ def _update_history(past: RecordArray, value: float, sigma: float, read_at_us: i
 @compile_inline
 def _compute_min_sigma(past: RecordArray, value: float) -> float:
     change = abs(value - past["confirmed_value"])
-    return float(max(change * (1 / COVERING_SIGMAS), past["held_share"] * past["held_sigma"]))
+    held_sigma = min(past["held_share"] * past["held_sigma"], MAX_HELD_SIGMA_MW + OLD_READING_SHARE * abs(value))
+    return float(max(change * (1 / COVERING_SIGMAS), held_sigma))
 
 
 @compile_inline
@@ -213,6 +216,8 @@ class ConfirmationHistory(Struct):
     index: CellIndex
     cells: RecordArray
     as_of_us: int
+    search_wait_us: int
+    """For how long the area has waited for a search. The readings of that time may be faulty, and confirm nothing."""
     has_doubt: bool
     """Whether a checkpoint may need a record of any cell."""
 
@@ -286,7 +291,8 @@ def cover_history(
             if not math.isnan(target.value):
                 row = _get_own_row(index, quantities, target, cell)
                 age_us = nearby_age_us if row == NO_ROW else quantities[np.uint64(row)].oldest_age_us
-                _update_history(past, target.value, np.float64(target.sigma), as_of_us - age_us, as_of_us)
+                read_at_us = as_of_us - max(age_us, confirmation.search_wait_us)
+                _update_history(past, target.value, np.float64(target.sigma), read_at_us, as_of_us)
                 min_sigma = _compute_min_sigma(past, target.value)
                 if target.sigma < min_sigma:
                     _raise_sigma(index, buses, branches, cell, min_sigma)

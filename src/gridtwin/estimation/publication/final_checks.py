@@ -49,6 +49,9 @@ class FinalChecks(Struct):
         self._confirmation = ConfirmationHistory(self._cells, self._keys["bus"], self._keys["branch"])
         self._latches = StatusLatches(self._keys["breaker"])
 
+    def set_search_wait(self, duration_us: int) -> None:
+        self._confirmation.search_wait_us = duration_us
+
     def encode_sections(self) -> bytes:
         values, statuses = self._confirmation.encode_doubts(), self._latches.encode_doubts()
         return encode_section(Section.UNCONFIRMED_VALUES, values) + encode_section(Section.STATUS_DOUBTS, statuses)
