@@ -22,7 +22,7 @@ import pstats  # noqa: E402
 import sys  # noqa: E402
 import time  # noqa: E402
 from contextlib import nullcontext  # noqa: E402
-from dataclasses import fields  # noqa: E402
+from dataclasses import fields, replace  # noqa: E402
 from pathlib import Path  # noqa: E402
 
 import numpy as np  # noqa: E402
@@ -34,8 +34,16 @@ from benchmarks.replay.workers import IDLE_STEPS_PER_MS  # noqa: E402
 from gridtwin.estimation.boundary.placement import assign_areas  # noqa: E402
 from gridtwin.estimation.compilation import interpret_stages  # noqa: E402
 from gridtwin.estimation.estimator import Estimator  # noqa: E402
+from gridtwin.model.frame import BREAKER_EVIDENCE_DTYPE, EXCLUDED_DTYPE, QUANTITY_DTYPE  # noqa: E402
 from gridtwin.model.state import concatenate_states  # noqa: E402
 from gridtwin.model.storage import load_system, save_system  # noqa: E402
+
+DTYPES = {
+    "quantities": QUANTITY_DTYPE,
+    "breakers": BREAKER_EVIDENCE_DTYPE,
+    "excluded": EXCLUDED_DTYPE,
+    "gateway_age_us": np.dtype(np.int32),
+}
 
 
 def get_model_path(path):
@@ -136,8 +144,17 @@ def compare_cells(cells, reference):
     print("other labels:", np.count_nonzero(cells["label"] != reference["label"]), "of", cells.size)
 
 
+def load_attempts(path):
+    """Return the measurement's start, and the attempts. Their frames get the dtype objects that decoded ones have."""
+    start_us, attempts = pickle.loads(path.read_bytes())
+    for _, frames in attempts:
+        for area, frame in frames.items():
+            frames[area] = replace(frame, **{name: getattr(frame, name).view(dtype) for name, dtype in DTYPES.items()})
+    return start_us, attempts
+
+
 def replay_frames(options):
-    system, (start_us, attempts) = load_system(get_model_path(options.path)), pickle.loads(options.path.read_bytes())
+    system, (start_us, attempts) = load_system(get_model_path(options.path)), load_attempts(options.path)
     estimators = [Estimator(system) for _ in range(options.worker_count)]
     area_worker, profile = assign_areas(system.partition, options.worker_count), cProfile.Profile()
     for index, estimator in enumerate(estimators):

@@ -17,6 +17,8 @@ from numba.np.arrayobj import populate_array
 from numba.np.numpy_support import from_dtype
 from xxhash import xxh3_64_hexdigest
 
+from gridtwin.columns import Columns, ColumnsType
+
 _FORMAT_VERSION = 1
 """Of the generated code. It is part of each type's name, and so of each kernel's digest."""
 _SCALAR_TYPES: dict[Any, tuple[Any, Any]] = {
@@ -32,6 +34,7 @@ class Struct(ctypes.Structure):
 
     - `bool`, `int` and `float`, which kernels may assign unless they are `Final`;
     - C-contiguous arrays, each with the same dtype and the same shape beyond the first axis in all instances;
+    - `Columns`, each with the same dtype in all instances;
     - structs.
 
     Only Python may replace an array or a struct, and not while a kernel runs. Kernels do not see other attributes.
@@ -73,6 +76,8 @@ class _Reference:
         item_type: object
         if isinstance(value, Struct):
             item_type, address, length = type(value), value.address, 0
+        elif isinstance(value, Columns):
+            item_type, address, length = (Columns, value.dtype), value.buffer.ctypes.data, len(value)
         elif value.flags.c_contiguous:
             item_type, address, length = (value.dtype, value.shape[1:]), value.ctypes.data, len(value)
         else:
@@ -89,6 +94,8 @@ class _Reference:
         offset = self._address_field.offset
         if isinstance(value, Struct):
             return _Field(offset, _get_numba_type(value))
+        if isinstance(value, Columns):
+            return _Field(offset, ColumnsType(value.dtype))
         return _Field(offset, types.Array(from_dtype(value.dtype), value.ndim, "C"), item_shape=value.shape[1:])
 
     def get_field(self) -> _Field:
@@ -174,6 +181,11 @@ def _load_constant(builder: Any, struct: Any, offset: int, data_type: Any) -> An
 @extending.lower_getattr_generic(StructType)  # type: ignore[untyped-decorator]
 def _load_field(context: Any, builder: Any, struct_type: StructType, struct: Any, name: str) -> Any:
     field = struct_type.fields[name]
+    if isinstance(field.type, ColumnsType):
+        table = context.make_helper(builder, field.type)
+        table.address = _load_constant(builder, struct, field.offset, table.address.type)
+        table.length = _load_constant(builder, struct, field.offset + ctypes.sizeof(_ADDRESS_TYPE), ir.IntType(64))
+        return table._getvalue()
     if not isinstance(field.type, types.Array):
         model = context.data_model_manager[field.type]
         if field.is_variable:

@@ -78,7 +78,7 @@ def test_an_areas_variances_and_covariance_products_equal_those_of_a_dense_inver
     jacobian = np.zeros((structure.element_count, 2, len(structure.variable_slot), 2))
     elements = np.repeat(np.arange(structure.element_count), np.diff(structure.entry_start))
     np.add.at(jacobian, (elements, slice(None), structure.entry_variable), structure.jacobian.reshape(-1, 2, 2))
-    jacobian, rows = jacobian.reshape(row_count, -1), area.tables.rows[:row_count]
+    jacobian, rows = jacobian.reshape(row_count, -1), area.tables.rows.copy_records()[:row_count]
     root = jacobian @ np.linalg.inv(np.linalg.qr(jacobian * np.sqrt(rows["weight"])[:, None], mode="r"))
     is_measured = rows["reading_weight"] > 0
     np.testing.assert_allclose(rows["variance"][is_measured], (root**2).sum(axis=1)[is_measured], rtol=1e-4)

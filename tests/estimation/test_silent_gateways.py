@@ -194,7 +194,7 @@ def test_an_obsolete_reading_of_a_silent_gateway_holds_no_flow(system):
         tables, area_labels = estimator.get_area(area).tables, state.branches["label"][:, :4]
         area_labels = area_labels[slice(*system.partition.branch_start[area : area + 2])].ravel()
         rows = slice(2 * tables.flow_start, 2 * tables.flow_start + len(area_labels))
-        history, is_used = tables.history[rows], tables.rows["weight"][rows] > 0
+        history, is_used = tables.history.copy_records()[rows], tables.rows["weight"][rows] > 0
         is_obsolete = (history["doubt_variance"] > history["variance"]) & (history["oldest_age_us"] > 1_000_000)
         labels += area_labels[is_obsolete & is_used].tolist()
     assert set(labels) == {Label.UNKNOWN}

@@ -46,7 +46,7 @@ def test_an_obsolete_reading_at_the_to_end_of_a_tie_holds_no_flow(system):
             tables.ends["bus"][ends] + system.partition.bus_start[area] == get_end_buses(system.grid)[ties, 1]
         ).all()
         rows = 2 * (tables.flow_start + ends)[:, None] + [0, 1]
-        history, is_used = tables.history[rows], tables.rows["weight"][rows] > 0
+        history, is_used = tables.history.copy_records()[rows], tables.rows["weight"][rows] > 0
         is_obsolete = (history["doubt_variance"] > history["variance"]) & (history["oldest_age_us"] > 1_000_000)
         labels += state.branches["label"][ties, 2:4][is_obsolete & is_used].tolist()
     assert set(labels) == {Label.UNKNOWN}

@@ -5,6 +5,7 @@ from collections import defaultdict
 import numpy as np
 import pytest
 
+from gridtwin.columns import Columns
 from gridtwin.estimation.area import Area
 from gridtwin.estimation.network import layout
 from gridtwin.estimation.stages.solving import Solver
@@ -48,16 +49,16 @@ WRITERS = {
 def copy_fields(context):
     structs = {name: getattr(context, name) for name in {key.partition(".")[0] for key in WRITERS}}
     return {
-        f"{name}.{field}": value.tobytes() if isinstance(value, np.ndarray) else repr(value)
+        f"{name}.{field}": np.asarray(value.buffer if isinstance(value, Columns) else value).tobytes()
         for name, struct in structs.items()
         for field, value in get_fields(struct).items()
-        if isinstance(value, np.ndarray | int | float) and "quantity_map" not in field
+        if isinstance(value, np.ndarray | Columns | int | float) and "quantity_map" not in field
     }
 
 
 def check_invariants(area):
     tables, structure = area.tables, area.solver.structure
-    rows, modes = tables.rows[: 2 * tables.link_start], tables.ends["mode"].reshape(-1, 2)
+    rows, modes = tables.rows.copy_records()[: 2 * tables.link_start], tables.ends["mode"].reshape(-1, 2)
     is_used = rows["weight"] > 0
     assert (rows["verdict"][is_used & (rows["reading_weight"] > 0)] == layout.ACCEPTED).all()
     assert np.isfinite(rows["variance"][is_used]).all()

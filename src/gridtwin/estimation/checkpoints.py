@@ -13,6 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from gridtwin.arrays import BoolArray, Int64Array, RecordArray
+from gridtwin.columns import Columns
 from gridtwin.errors import InvalidInputError
 from gridtwin.estimation.compilation import (
     compile_entry,
@@ -174,7 +175,7 @@ class AreaHistory(NamedTuple):
     hidden_openings: HiddenOpeningDetector
 
 
-def _copy_fields(target: RecordArray, rows: Int64Array | slice, source: RecordArray) -> None:
+def _copy_fields(target: RecordArray | Columns, rows: Int64Array | slice, source: RecordArray) -> None:
     """Copy the fields that both types have from `source` into `target[rows]`."""
     for name in set(target.dtype.names or ()) & set(source.dtype.names or ()):
         target[name][rows] = source[name]
@@ -365,8 +366,14 @@ def _write_buses(codec: CheckpointCodec, history: RecordArray) -> tuple[int, flo
 
 @compile_helper
 def _write_quantities(codec: CheckpointCodec, failures: FailureDetector, as_of_us: int) -> int:
-    tables, count = codec._tables, 0
-    for index in range(len(codec._quantity_map)):
+    tables, count, has_record = codec._tables, 0, False
+    for has_failed in failures.has_failed:
+        has_record |= has_failed
+    for index in range(2 * tables.link_start):
+        has_record |= tables.facts[index].is_transformed
+    for index in range(len(tables.ends)):
+        has_record |= has_dropped(tables, index, as_of_us - DOUBTED_DROP_MEMORY_US)
+    for index in range(len(codec._quantity_map) if has_record else 0):
         row, gateway = make_unsigned(codec._quantity_map[index].row), make_unsigned(codec._quantity_map[index].gateway)
         fact = tables.facts[row]
         is_listed = fact.is_transformed or failures.has_failed[gateway]

@@ -365,8 +365,10 @@ class Explainer:
             self._tables, gateway_age_us, is_discordant, self._first_gateway, self._as_of_us, self._evidence
         )
         own_count = self._tables.own_count
-        angles = self._tables.doubts[: 2 * own_count : 2]
-        self._evidence.readings["is_discordant"][:own_count, 0] = angles["is_outlier"] & ~angles["is_excused"]
+        is_outlier, is_excused = (
+            self._tables.doubts[name][: 2 * own_count : 2] for name in ("is_outlier", "is_excused")
+        )
+        self._evidence.readings["is_discordant"][:own_count, 0] = is_outlier & ~is_excused
         injections = self._evidence.readings[own_count : 2 * own_count, 1]
         injections["has_unknown_shunt"] = self._tables.buses["has_unknown_shunt"][:own_count]
         self._evidence.ends["has_unknown_tap"] = self._tables.branches["has_unknown_tap"].repeat(2)
@@ -573,7 +575,7 @@ class Explainer:
 
     def _write_doubts(self, conclusion: Conclusion, has_change: bool) -> None:
         tables = self._tables
-        own_count, doubts = tables.own_count, tables.doubts.reshape(-1, 2)
+        own_count, doubts = tables.own_count, tables.doubts
         current_ends = tables.history["end"][2 * tables.current_start : 2 * tables.link_start : 2]
         columns = {
             "added_variance": conclusion.added_variances,
@@ -584,11 +586,11 @@ class Explainer:
         }
         for name, values in columns.items():
             self._write_column(name, values)
-        flows = doubts["parameter_variance"][tables.flow_start : tables.current_start]
-        currents = doubts[tables.current_start : tables.link_start, 0]
-        currents["added_variance"] += flows[current_ends, 0] + flows[current_ends, 1]
+        added, uncertain = doubts["added_variance"][::2], doubts["parameter_variance"].reshape(-1, 2)
+        flows = uncertain[tables.flow_start : tables.current_start]
+        added[tables.current_start : tables.link_start] += flows[current_ends, 0] + flows[current_ends, 1]
         # The search has no rows for angle readings. They share the doubts about their surroundings.
-        angles, gateways = doubts[:own_count, 0], tables.history["gateway"][: 2 * own_count : 2] + self._first_gateway
+        gateways = tables.history["gateway"][: 2 * own_count : 2] + self._first_gateway
         is_distrusted = match_values(gateways, conclusion.distrusted_gateways)
-        angles["added_variance"] = np.where(is_distrusted, np.inf, 4 * angles["parameter_variance"])
-        angles["obsolete_variance"] = has_change * CHANGED_ANGLE_SIGMA_RAD**2
+        added[:own_count] = np.where(is_distrusted, np.inf, 4 * uncertain[:own_count, 0])
+        doubts["obsolete_variance"][: 2 * own_count : 2] = has_change * CHANGED_ANGLE_SIGMA_RAD**2

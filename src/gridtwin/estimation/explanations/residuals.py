@@ -9,6 +9,7 @@ import math
 import numpy as np
 
 from gridtwin.arrays import RecordArray
+from gridtwin.columns import add_unordered
 from gridtwin.estimation.compilation import (
     compile_allocating,
     compile_allocating_helper,
@@ -18,7 +19,7 @@ from gridtwin.estimation.compilation import (
     widen_integer,
 )
 from gridtwin.estimation.measurements.facts import get_drift_variance
-from gridtwin.estimation.measurements.readings import is_current_large, is_determined, is_usable
+from gridtwin.estimation.measurements.readings import is_current_large, is_determined, is_observed, is_usable
 from gridtwin.estimation.network.layout import DISCOUNTED, REJECTED, Structure, Tables
 from gridtwin.estimation.parameters import (
     CRITICAL_REDUNDANCY,
@@ -78,16 +79,24 @@ def score_rows(tables: Tables, scores: RecordArray) -> tuple[float, bool, float]
         squares exceeds its degrees of freedom, or an upper bound of at most MISFIT_SIGMAS.
     """
     rows, largest, is_global = tables.rows, 0.0, False
-    square_sum = freedom = 0.0
+    square_sum, freedom, candidate_count = 0.0, 0.0, 0
     for index in range(2 * tables.link_start):
         row = rows[index]
-        scores[index], has_reading = 0.0, (row.weight != 0) & (row.reading_weight > 0)
-        square_sum += min(row.residual**2 * row.weight, SEARCH_SIGMAS**2) if has_reading else 0.0
-        freedom += max(1 - row.weight * row.variance, 0.0) if has_reading else 0.0
-        if not _may_be_large(row) or row.weight == 0:
+        square, redundancy = (
+            min(row.residual**2 * row.weight, SEARCH_SIGMAS**2),
+            max(1 - row.weight * row.variance, 0.0),
+        )
+        square_sum = add_unordered(square_sum, square if is_observed(row) else 0.0)
+        freedom = add_unordered(freedom, redundancy if is_observed(row) else 0.0)
+    for index in range(2 * tables.link_start):
+        is_candidate = _may_be_large(rows[index]) & (rows[index].weight != 0)
+        scores[index], candidate_count = is_candidate, candidate_count + is_candidate
+    for index in range(2 * tables.link_start if candidate_count > 0 else 0):
+        if scores[index] == 0:
             continue
+        row = rows[index]
         scores[index] = math.sqrt(_compute_score(tables, index))
-        if has_reading:
+        if row.reading_weight > 0:
             square = row.residual**2 * row.weight / (1 + row.weight * get_drift_variance(tables, index))
             if scores[index] == 0 and square > SEARCH_SIGMAS**2 and row.weight * row.variance > 1 - CRITICAL_REDUNDANCY:
                 # A reused variance can make a row look critical. No redundancy exceeds 1, so this is a lower bound.

@@ -6,8 +6,8 @@ These facts outlive an attempt. Unlike a verdict, they say nothing about who is 
 import math
 
 from gridtwin.arrays import IndexArray, RecordArray
-from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline
-from gridtwin.estimation.measurements.readings import MAX_DRIFT_AGE_S
+from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline, make_unsigned
+from gridtwin.estimation.measurements.readings import CLOCK_TOLERANCE_US, MAX_DRIFT_AGE_S
 from gridtwin.estimation.network.layout import DISCOUNTED, REJECTED, Tables
 from gridtwin.estimation.parameters import (
     BUSY_STEP_SHARE,
@@ -41,6 +41,37 @@ def _is_transformation(old: float, new: float, variance: float, was_transformed:
     return was_transformed and new / old > 0.5  # The faulty sensor follows the grid.
 
 
+@compile_helper
+def _record_step(
+    tables: Tables, target: RecordArray, quantity: RecordArray, value: float, variance: float, as_of_us: int
+) -> tuple[bool, bool]:
+    """Call this before the row's fact gets the new reading. Return the two flags of `record_facts`."""
+    fact, row, doubt = tables.facts[target["row"]], tables.rows[target["row"]], tables.doubts[target["row"]]
+    time_us, change, flags = as_of_us - quantity["newest_age_us"], abs(value - fact.value), quantity["flags"]
+    # A small correction does not replace the step that it follows.
+    if change > 0.3 * fact.step_size or time_us - fact.step_time_us > STEP_MEMORY_US:
+        fact.step_size, fact.step_time_us, fact.step_start_us = change, time_us, min(fact.time_us, time_us)
+    was_transformed = fact.is_transformed
+    fact.is_transformed = _is_transformation(fact.value, value, fact.variance, was_transformed)
+    fact.is_misscaled = fact.is_misscaled if was_transformed else value * fact.value > 0
+    # Only a search bounds the flows, so it can refute such a step in a reading without redundancy.
+    has_returned = fact.is_transformed != was_transformed or change**2 > FULL_SCALE_SIGMAS**2 * variance
+    step = tables.steps[tables.step_count[0] % len(tables.steps)]
+    step.row, step.change, step.variance = target["row"], value - fact.value, variance + fact.variance
+    step.is_suspect = fact.is_transformed or was_transformed or (fact.flags | flags) & _ZERO != 0
+    step.start_us, oldest_time_us = fact.time_us - fact.span_us, as_of_us - quantity["oldest_age_us"]
+    step.end_us = oldest_time_us if oldest_time_us > fact.time_us else time_us
+    if flags & _SCANNED == 0:
+        reported_us = min(tables.reported_times_us[target["gateway"]], step.end_us) - EVENT_SPREAD_US
+        step.start_us = reported_us if flags & _ON_CHANGE else max(step.start_us, reported_us)
+    step.start_us = min(step.start_us, step.end_us)
+    tables.step_count[0] += 1
+    if row.verdict in (REJECTED, DISCOUNTED):
+        has_returned |= (value - tables.estimates[target["row"]]) ** 2 < STEP_SIGMAS**2 * (variance + row.variance)
+    error = value - doubt.aligned_value if doubt.shift_variance > 0 else change
+    return has_returned, error**2 > STEP_SIGMAS**2 * (step.variance + doubt.shift_variance)
+
+
 @compile_entry
 def record_facts(
     tables: Tables, quantity_map: RecordArray, quantities: RecordArray, gateway_age_us: IndexArray, as_of_us: int
@@ -50,52 +81,27 @@ def record_facts(
     Return the age of the area's latest step; whether a step has transformed its reading, exceeded FULL_SCALE_SIGMAS,
     or returned a discarded one to its estimate; and whether the latest alignment has not predicted a step.
     """
-    step_time_us, has_returned, is_unpredicted, step_count = 0, False, False, 0
+    facts, step_time_us, has_returned, is_unpredicted, step_count = tables.facts, 0, False, False, 0
     pending_count, decay_time_s = 0.0, STEP_DECAY_AGE_RATIO * tables.reading_age_s[0] + 1e-3
     for index in range(len(quantity_map)):
         quantity, target = quantities[index], quantity_map[index]
-        fact = tables.facts[target.row]
+        fact, time_us = facts[target.row], as_of_us - quantity.newest_age_us
         value, variance = quantity.value * target.scale, quantity.variance * target.scale**2
         fact.is_present = math.isfinite(value) and 0 < variance < math.inf
         if not fact.is_present:
             continue
-        time_us, change = as_of_us - quantity.newest_age_us, abs(value - fact.value)
-        if quantity.fingerprint != fact.fingerprint or quantity.flags & _ON_CHANGE:
-            fact.is_repeated = False
-        elif time_us > fact.time_us:
-            fact.is_repeated = True
-        is_angle = target.row < 2 * tables.injection_start and target.row % 2 == 0
-        is_step = change**2 > STEP_SIGMAS**2 * (variance + fact.variance) and fact.time_us > 0 and not is_angle
-        # A small correction does not replace the step that it follows.
-        if is_step and (change > 0.3 * fact.step_size or time_us - fact.step_time_us > STEP_MEMORY_US):
-            fact.step_size, fact.step_time_us, fact.step_start_us = change, time_us, min(fact.time_us, time_us)
-        if is_step:
-            was_transformed = fact.is_transformed
-            fact.is_transformed = _is_transformation(fact.value, value, fact.variance, was_transformed)
-            fact.is_misscaled = fact.is_misscaled if was_transformed else value * fact.value > 0
-            # Only a search bounds the flows, so it can refute such a step in a reading without redundancy.
-            has_returned |= fact.is_transformed != was_transformed or change**2 > FULL_SCALE_SIGMAS**2 * variance
-            step = tables.steps[tables.step_count[0] % len(tables.steps)]
-            step.row, step.change, step.variance = target.row, value - fact.value, variance + fact.variance
-            step.is_suspect = fact.is_transformed or was_transformed or (fact.flags | quantity.flags) & _ZERO != 0
-            step.start_us, oldest_time_us = fact.time_us - fact.span_us, as_of_us - quantity.oldest_age_us
-            step.end_us = oldest_time_us if oldest_time_us > fact.time_us else time_us
-            if quantity.flags & _SCANNED == 0:
-                reported_us = min(tables.reported_times_us[target.gateway], step.end_us) - EVENT_SPREAD_US
-                step.start_us = reported_us if quantity.flags & _ON_CHANGE else max(step.start_us, reported_us)
-            step.start_us = min(step.start_us, step.end_us)
-            tables.step_count[0] += 1
-            doubt = tables.doubts[target.row]
-            error = value - doubt.aligned_value if doubt.shift_variance > 0 else change
-            is_unpredicted |= error**2 > STEP_SIGMAS**2 * (step.variance + doubt.shift_variance)
+        is_same = (quantity.fingerprint == fact.fingerprint) & (quantity.flags & _ON_CHANGE == 0)
+        fact.is_repeated = is_same & (fact.is_repeated | (time_us > fact.time_us))
         if fact.time_us == 0:
             tables.first_times_us[target.row] = time_us
-        if is_step and tables.rows[target.row].verdict in (REJECTED, DISCOUNTED):
-            spread = variance + tables.rows[target.row].variance
-            has_returned |= (value - tables.estimates[target.row]) ** 2 < STEP_SIGMAS**2 * spread
-        fact.value, fact.variance, fact.time_us = value, variance, time_us
+        is_step = (value - fact.value) ** 2 > STEP_SIGMAS**2 * (variance + fact.variance) and fact.time_us > 0
+        if is_step and (target.row >= 2 * tables.injection_start or target.row % 2 == 1):  # An angle has no steps.
+            flags = _record_step(tables, target, quantity, value, variance, as_of_us)
+            has_returned, is_unpredicted = has_returned | flags[0], is_unpredicted | flags[1]
+        fact.value, fact.variance, fact.time_us, fact.sensor_count = value, variance, time_us, quantity.sensor_count
         fact.span_us = quantity.oldest_age_us - quantity.newest_age_us
         fact.oldest_age_us, fact.fingerprint, fact.flags = quantity.oldest_age_us, quantity.fingerprint, quantity.flags
+        fact.is_gateway_behind = gateway_age_us[make_unsigned(target.gateway)] > CLOCK_TOLERANCE_US
         step_time_us = max(step_time_us, fact.step_time_us)
         if as_of_us - fact.step_time_us < EARLIER_FRAME_AGE_US:
             step_count += 1

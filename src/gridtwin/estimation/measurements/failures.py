@@ -7,6 +7,7 @@ one by one. So the tests use the order of the readings: which of them came after
 import numpy as np
 
 from gridtwin.arrays import BoolArray, IndexArray, RecordArray
+from gridtwin.columns import Columns
 from gridtwin.estimation.compilation import (
     compile_entry,
     compile_helper,
@@ -44,19 +45,21 @@ _GATEWAY_DTYPE = np.dtype(
 
 @compile_helper
 def _count_signatures(
-    tables: Tables, quantity_map: RecordArray, as_of_us: int, samples: RecordArray, gateways: RecordArray
+    tables: Tables, quantity_map: RecordArray, as_of_us: int, samples: Columns, gateways: RecordArray
 ) -> bool:
     """Count each gateway's repeats since its last variation, and its steps to 0 since its last other reading.
 
     Return whether the counts were needed.
     """
-    has_signature = False
-    for index in range(len(quantity_map)):
-        fact, sample = tables.facts[quantity_map[index].row], samples[index]
-        if fact.is_present and fact.time_us > sample.newest_us:
+    facts, history, signature_count = tables.facts, tables.history, 0
+    for index in range(2 * tables.link_start):
+        fact, sample = facts[index], samples[index]
+        is_present = fact.is_present & (history[index].gateway >= 0)
+        if is_present & (fact.time_us > sample.newest_us):
             sample.previous_newest_us, sample.previous_oldest_us = sample.newest_us, sample.oldest_us
             sample.newest_us, sample.oldest_us = fact.time_us, as_of_us - fact.oldest_age_us
-        has_signature |= fact.is_present and (fact.is_repeated or fact.flags & _ZERO != 0)
+        signature_count += is_present & (fact.is_repeated | (fact.flags & _ZERO != 0))
+    has_signature = signature_count > 0
     for gateway in gateways:
         gateway.is_frozen &= has_signature
         gateway.varied_after_us = gateway.nonzero_at_us = 0
@@ -66,9 +69,9 @@ def _count_signatures(
     for index in range(len(quantity_map)):
         fact, gateway = tables.facts[quantity_map[index].row], gateways[quantity_map[index].gateway]
         if fact.is_present and not fact.is_repeated:
-            gateway.varied_after_us = max(gateway.varied_after_us, samples[index].previous_oldest_us)
+            gateway.varied_after_us = max(gateway.varied_after_us, samples[quantity_map[index].row].previous_oldest_us)
         if fact.is_present and fact.flags & _ZERO == 0:
-            gateway.nonzero_at_us = max(gateway.nonzero_at_us, samples[index].oldest_us)
+            gateway.nonzero_at_us = max(gateway.nonzero_at_us, samples[quantity_map[index].row].oldest_us)
     for index in range(len(quantity_map)):
         fact, gateway = tables.facts[quantity_map[index].row], gateways[quantity_map[index].gateway]
         if fact.is_present and fact.flags & _ZERO:
@@ -78,7 +81,9 @@ def _count_signatures(
             gateway.periodic_count += 1
             gateway.any_repeat_count += fact.is_repeated
             # A fused reading also varies when one of its sensors expires, which must not end a detected freeze.
-            is_later = gateway.is_frozen or samples[index].previous_newest_us > gateway.varied_after_us
+            is_later = (
+                gateway.is_frozen or samples[quantity_map[index].row].previous_newest_us > gateway.varied_after_us
+            )
             gateway.repeat_count += fact.is_repeated and is_later
     return True
 
@@ -90,12 +95,12 @@ class FailureDetector(Struct):
     _tables: Tables
     _quantity_map: RecordArray
     _gateway_sensor_start: IndexArray
-    _samples: RecordArray
+    _samples: Columns
     _has_only_zeros: BoolArray
 
     def __init__(self, tables: Tables, quantity_map: RecordArray, gateway_sensor_start: IndexArray) -> None:
         self._tables, self._quantity_map, self._gateway_sensor_start = tables, quantity_map, gateway_sensor_start
-        self._samples = np.zeros(len(quantity_map), _SAMPLE_DTYPE)
+        self._samples = Columns(2 * tables.link_start, _SAMPLE_DTYPE)
         self.gateways = np.zeros(len(gateway_sensor_start) - 1, _GATEWAY_DTYPE)
         self.has_failed = np.zeros(len(self.gateways), np.bool_)
         self._has_only_zeros = np.zeros_like(self.has_failed)

@@ -10,12 +10,14 @@ readings show no step. So the term follows the whole grid's pending steps. See j
 """
 
 import math
+from typing import TypeAlias
 
 import numpy as np
 
 from gridtwin.arrays import FloatArray
-from gridtwin.estimation.compilation import compile_entry, compile_inline
-from gridtwin.estimation.measurements.readings import AVERAGE_TIME_S, REPORTED_CHANGE_SIGMAS, is_determined
+from gridtwin.columns import add_unordered, read_item
+from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline
+from gridtwin.estimation.measurements.readings import AVERAGE_TIME_S, REPORTED_CHANGE_SIGMAS, is_determined, is_observed
 from gridtwin.estimation.network.layout import Tables
 from gridtwin.estimation.network.physics import wrap_angle
 from gridtwin.estimation.parameters import (
@@ -45,6 +47,9 @@ from gridtwin.estimation.parameters import (
 )
 from gridtwin.model.state import State
 
+Pair: TypeAlias = tuple[float, float]
+"""For the even rows, which are angles and active powers, and for the odd ones."""
+
 
 def compute_step_ratio(step_counts: FloatArray) -> float:
     """Return `Tables.step_ratio` from each area's `pending_step_count` and `mean_step_count`."""
@@ -69,54 +74,84 @@ def measure_misfit(tables: Tables) -> float:
     square_sum = freedom = 0.0
     for index in range(2 * tables.link_start):
         row = tables.rows[index]
-        if row.weight > 0 and row.reading_weight > 0:
-            square_sum += min(row.residual**2 * row.weight, 25.0)
-            freedom += max(1 - row.weight * row.variance, 0.0)
+        square, redundancy = min(row.residual**2 * row.weight, 25.0), max(1 - row.weight * row.variance, 0.0)
+        square_sum = add_unordered(square_sum, square if is_observed(row) else 0.0)
+        freedom = add_unordered(freedom, redundancy if is_observed(row) else 0.0)
     freedom = max(freedom, 1.0)
     return square_sum / freedom - 1 - MISFIT_MARGIN_SIGMAS * math.sqrt(2 / freedom)
 
 
 @compile_inline
-def _update_trends(tables: Tables, indices: range, kind: int, gains: tuple[float, float, float, float]) -> float:
-    """Add the estimates of one quantity's rows, whose index into the gains is `kind`. Return their mean movement.
-
-    `gains` are the factor of a squared deviation, its decay, the rate of the volatility, and the factor for faults.
-    """
-    (interval_factor, decay, rate, fault_factor), age_s = gains, tables.reading_age_s[0]
-    limit_factor = 1.0 + SLOW_LIMIT_GAIN_PER_S * max(age_s - PROMPT_AGE_S, 0.0)
-    noise_share, max_ratio = tables.noise_share[0] + NOISE_MARGINS[kind], MAX_AREA_RATIOS[kind]
-    gain, recent_gain, ratio_sum = age_s * VOLATILITY_GAINS_PER_S[kind], age_s * DEVIATION_GAINS_PER_S[kind], 0.0
-    for index in indices:
-        row, trend, estimate = (
-            tables.rows[np.uint64(index)],
-            tables.trends[np.uint64(index)],
-            tables.estimates[np.uint64(index)],
-        )
-        variance, sigma, is_known = row.variance, np.float64(trend.sensor_sigma), is_determined(row)
-        change = estimate - trend.previous
-        trend.previous = estimate if is_known else math.nan
-        limit = limit_factor * (100 * variance if sigma == 0 else (REPORTED_CHANGE_SIGMAS * sigma) ** 2)
-        if kind == 0:
-            change, limit = wrap_angle(change) if math.isfinite(change) else change, MAX_ANGLE_CHANGE_RAD**2
-        deviation = trend.deviation + change if (change**2 <= limit) & is_known & (decay < 1) else 0.0
-        if trend.adopted_variance > 0:
-            if gain > 0:
-                trend.volatility = max(trend.adopted_variance / (1 + fault_factor) - variance, 0.0) / gain
-            trend.adopted_variance = 0.0
-        square, noise = interval_factor * deviation**2, noise_share * variance
-        trend.deviation = deviation * decay
-        trend.volatility += rate * (square - noise - trend.volatility)
-        trend.lag_variance = gain * max(trend.volatility, 0.0) + recent_gain * max(square - 4 * noise, 0.0)
-        ratio_sum += min(square / (variance + 1e-12), max_ratio)
-    return ratio_sum / max(len(indices), 1)
+def _select_part(index: int, values: Pair) -> float:
+    return values[1] if index & 1 else values[0]
 
 
 @compile_inline
-def _widen_trends(tables: Tables, indices: range, gains: tuple[float, float, float], min_sigma: float) -> None:
-    area_gain, step_factor, factor = gains
-    for index in indices:
-        variance, trend = tables.rows[np.uint64(index)].variance, tables.trends[np.uint64(index)]
-        lag_variance = factor * (variance + step_factor * (trend.lag_variance + area_gain * variance)) - variance
+def _get_pair(values: tuple[float, ...], kinds: tuple[int, int], factor: float) -> Pair:
+    return factor * values[kinds[0]], factor * values[kinds[1]]
+
+
+@compile_helper
+def _update_trends(
+    tables: Tables, start: int, stop: int, kinds: tuple[int, int], gains: tuple[float, float, float, float]
+) -> Pair:
+    """Add the estimates of the rows from `start` to `stop`. Return the mean movement of the even and the odd ones.
+
+    `kinds` are their indices into the gains. `gains` are the factor of a squared deviation, its decay, the rate of the
+    volatility, and the factor for faults.
+    """
+    (interval_factor, decay, rate, fault_factor), age_s = gains, tables.reading_age_s[0]
+    rows, trends, estimates, noise_share = tables.rows, tables.trends, tables.estimates, tables.noise_share[0]
+    limit_factor = 1.0 + SLOW_LIMIT_GAIN_PER_S * max(age_s - PROMPT_AGE_S, 0.0)
+    margins, max_ratios = _get_pair(NOISE_MARGINS, kinds, 1.0), _get_pair(MAX_AREA_RATIOS, kinds, 1.0)
+    slow_gains = _get_pair(VOLATILITY_GAINS_PER_S, kinds, age_s)
+    recent_gains, even_sum, odd_sum = _get_pair(DEVIATION_GAINS_PER_S, kinds, age_s), 0.0, 0.0
+    for index in range(start, stop):
+        trend, gain = trends[index], _select_part(index, slow_gains)
+        if trend.adopted_variance > 0:
+            if gain > 0:
+                trend.volatility = max(trend.adopted_variance / (1 + fault_factor) - rows[index].variance, 0.0) / gain
+            trend.adopted_variance = 0.0
+    for index in range(start, stop):
+        row, trend, estimate = rows[index], trends[index], read_item(estimates, index)
+        variance, sigma, is_known = row.variance, np.float64(trend.sensor_sigma), is_determined(row)
+        change, is_angle = estimate - trend.previous, (kinds[0] == 0) & (index & 1 == 0)
+        trend.previous = estimate if is_known else math.nan
+        limit = limit_factor * (100 * variance if sigma == 0 else (REPORTED_CHANGE_SIGMAS * sigma) ** 2)
+        change, limit = wrap_angle(change) if is_angle else change, MAX_ANGLE_CHANGE_RAD**2 if is_angle else limit
+        deviation = trend.deviation + change if (change**2 <= limit) & is_known & (decay < 1) else 0.0
+        square, noise = interval_factor * deviation**2, (noise_share + _select_part(index, margins)) * variance
+        trend.deviation = deviation * decay
+        trend.volatility += rate * (square - noise - trend.volatility)
+        slow_variance = _select_part(index, slow_gains) * max(trend.volatility, 0.0)
+        trend.lag_variance = slow_variance + _select_part(index, recent_gains) * max(square - 4 * noise, 0.0)
+        trend.movement = min(square / (variance + 1e-12), _select_part(index, max_ratios))
+    for index in range(start, stop):
+        even_sum = add_unordered(even_sum, 0.0 if index & 1 else trends[index].movement)
+        odd_sum = add_unordered(odd_sum, trends[index].movement if index & 1 else 0.0)
+    return 2 * even_sum / max(stop - start, 2), 2 * odd_sum / max(stop - start, 2)
+
+
+@compile_inline
+def _compute_widening(
+    tables: Tables, group: int, kind: int, ratio: float, factor: float, slow_factor: float
+) -> tuple[float, float, float]:
+    """Return the gain of the variance, the gain of a row's own term, and the least sensor sigma of the limit."""
+    # When an area's other values have just moved, a value that has not is probably behind.
+    movement = max(ratio - tables.noise_share[0] - AREA_NOISE_MARGIN, 0.0)
+    factor += slow_factor * (kind != 1)
+    own_gain = factor * (1 + STEP_GAINS[kind] * (tables.step_ratio - 1))
+    min_sigma = tables.typical_sigma if group > 0 else TYPICAL_VOLTAGE_SIGMA if kind > 0 else math.inf
+    return factor - 1 + own_gain * tables.reading_age_s[0] * AREA_GAINS_PER_S[kind] * movement, own_gain, min_sigma
+
+
+@compile_helper
+def _widen_trends(
+    tables: Tables, start: int, stop: int, even: tuple[float, float, float], odd: tuple[float, float, float]
+) -> None:
+    for index in range(start, stop):
+        trend, (variance_gain, own_gain, min_sigma) = tables.trends[index], odd if index & 1 else even
+        lag_variance = variance_gain * tables.rows[index].variance + own_gain * trend.lag_variance
         trend.lag_variance = min(lag_variance, (MAX_LAG_SIGMAS * max(trend.sensor_sigma, min_sigma)) ** 2)
 
 
@@ -138,17 +173,11 @@ def update_lag_variances(
     interval_factor = -math.expm1(-spread) / spread * INTERVAL_GAIN if spread > 0 else INTERVAL_GAIN
     gains = interval_factor, math.exp(-interval_s / AVERAGE_TIME_S), rate, fault_factor
     starts = 0, tables.injection_start, tables.flow_start, tables.current_start
-    for group in range(6):  # Angles, magnitudes, P and Q injections, and P and Q flows.
-        indices, kind = (
-            range(2 * starts[group // 2] + group % 2, 2 * starts[group // 2 + 1], 2),
-            1 + (group == 4) if group else 0,
-        )
-        ratio = _update_trends(tables, indices, kind, gains)
-        # When an area's other values have just moved, a value that has not is probably behind.
-        area_gain = age_s * AREA_GAINS_PER_S[kind] * max(ratio - tables.noise_share[0] - AREA_NOISE_MARGIN, 0.0)
-        factor = 1 + min(MISFIT_GAINS[group // 2] * max(misfit, 0.0), MAX_MISFIT_FACTOR)
-        factor += SLOW_VARIANCE_GAIN_PER_S * max(age_s - PROMPT_AGE_S, 0.0) * (kind != 1 and history_s > 0)
-        factor += SILENCE_GAIN_PER_S2 * silence_s**2
-        min_sigma = math.inf if group == 0 else TYPICAL_VOLTAGE_SIGMA if group == 1 else tables.typical_sigma
-        step_factor = 1 + STEP_GAINS[kind] * (tables.step_ratio - 1)
-        _widen_trends(tables, indices, (area_gain, step_factor, factor * (1 + fault_factor)), min_sigma)
+    slow_factor = SLOW_VARIANCE_GAIN_PER_S * max(age_s - PROMPT_AGE_S, 0.0) * (history_s > 0) * (1 + fault_factor)
+    for group in range(3):  # Voltages, injections and flows.
+        start, stop, kinds = 2 * starts[group], 2 * starts[group + 1], (group, 1)
+        ratios = _update_trends(tables, start, stop, kinds, gains)
+        factor = 1 + min(MISFIT_GAINS[group] * max(misfit, 0.0), MAX_MISFIT_FACTOR) + SILENCE_GAIN_PER_S2 * silence_s**2
+        even = _compute_widening(tables, group, kinds[0], ratios[0], factor * (1 + fault_factor), slow_factor)
+        odd = _compute_widening(tables, group, kinds[1], ratios[1], factor * (1 + fault_factor), slow_factor)
+        _widen_trends(tables, start, stop, even, odd)

@@ -3,10 +3,12 @@
 import math
 
 from gridtwin.arrays import RecordArray
+from gridtwin.columns import add_unordered, read_item
 from gridtwin.estimation.compilation import (
     compile_entry,
     compile_helper,
     compile_inline,
+    make_unsigned,
     widen_integer,
 )
 from gridtwin.estimation.network.layout import (
@@ -63,12 +65,12 @@ _FRESH, _OVERRIDE = int(Evidence.FRESH), int(Evidence.OVERRIDE)
 
 @compile_inline
 def is_usable(row: RecordArray) -> bool:
-    return bool(row["reading_weight"] > 0 and row["verdict"] == ACCEPTED)
+    return bool((row["reading_weight"] > 0) & (row["verdict"] == ACCEPTED))
 
 
 @compile_inline
 def is_observed(row: RecordArray) -> bool:
-    return bool(row["reading_weight"] > 0 and row["weight"] > 0)
+    return bool((row["reading_weight"] > 0) & (row["weight"] > 0))
 
 
 @compile_inline
@@ -79,7 +81,7 @@ def get_observed_excess(row: RecordArray) -> float:
 
 @compile_inline
 def is_rejected(row: RecordArray) -> bool:
-    return bool(row["reading_weight"] > 0 and row["verdict"] == REJECTED)
+    return bool((row["reading_weight"] > 0) & (row["verdict"] == REJECTED))
 
 
 @compile_inline
@@ -165,74 +167,100 @@ def _track_angle(bus: RecordArray, angle: float, age_s: float, as_of_us: int) ->
         bus["anchor_angle"], bus["anchor_time_us"] = angle, time_us
 
 
+@compile_inline
+def _has_reading(past: RecordArray, fact: RecordArray) -> bool:
+    return bool((past["gateway"] >= 0) & fact["is_present"] & (not past["is_constrained"]))
+
+
+@compile_helper
+def _measure_ages(tables: Tables) -> int:
+    """Set the mean age of the new readings, and their `noise_share`. Return how many rows have lost their reading."""
+    rows, history, facts = tables.rows, tables.history, tables.facts
+    age_sum_s, noise_sum, reading_count, lost_count = 0.0, 0.0, 0, 0
+    for index in range(2 * tables.link_start):
+        past, fact = history[index], facts[index]
+        is_present, age_s = _has_reading(past, fact), 0.5e-6 * (2 * fact.oldest_age_us - fact.span_us)
+        age_sum_s, reading_count = add_unordered(age_sum_s, age_s if is_present else 0.0), reading_count + is_present
+        noise_sum = add_unordered(noise_sum, AVERAGE_TIME_S / (AVERAGE_TIME_S + (age_s if is_present else math.inf)))
+        lost_count += (rows[index].reading_weight > 0) & (not (is_present | past.is_constrained))
+    tables.reading_age_s[0] = min(age_sum_s / max(reading_count, 1), MAX_DRIFT_AGE_S)
+    tables.noise_share[0] = noise_sum / max(reading_count, 1)
+    return lost_count
+
+
+@compile_helper
+def _measure_innovations(tables: Tables, estimate_age_us: int) -> int:
+    """Compare the new voltages and powers with the previous estimate. Return how many are surprising."""
+    rows, history, facts, doubts, estimates = tables.rows, tables.history, tables.facts, tables.doubts, tables.estimates
+    first_power_row, surprise_count = 2 * tables.injection_start, 0
+    for index in range(2 * tables.current_start):
+        row, past, fact, doubt = rows[index], history[index], facts[index], doubts[index]
+        innovation, was_present = fact.value - read_item(estimates, index), row.reading_weight > 0
+        innovation = min(abs(innovation), abs(innovation + doubt.shift))
+        limit = max((INNOVATION_SIGMAS * past.sensor_sigma) ** 2, NOISY_INNOVATION_SIGMAS**2 * fact.variance)
+        limit += NOISY_INNOVATION_SIGMAS**2 * (past.doubt_variance + doubt.shift_variance)
+        is_comparable = _has_reading(past, fact) & (row.verdict == ACCEPTED) & (not (was_present & (row.weight == 0)))
+        is_surprising = is_comparable & ((index >= first_power_row) | (index & 1 == 1)) & (innovation**2 > limit)
+        is_new = was_present & (fact.oldest_age_us - fact.span_us <= estimate_age_us)
+        past.innovation, surprise_count = innovation if is_surprising & is_new else 0.0, surprise_count + is_surprising
+    return surprise_count
+
+
+@compile_helper
+def _advance_angles(tables: Tables, as_of_us: int, has_estimate: bool) -> None:
+    """Turn each loaded angle reading to the as-of time, and add the variance of that."""
+    for index in range(tables.own_count):
+        row, past = tables.rows[2 * index], tables.history[2 * index]
+        if row.reading_weight > 0:
+            bus, age_s = tables.buses[index], 0.5e-6 * (widen_integer(row.age_us) + past.oldest_age_us)
+            _track_angle(bus, row.measured, age_s, as_of_us)
+            variance = past.variance + (UNKNOWN_RATE_SIGMA * age_s) ** 2 * (not bus.has_rate)
+            variance += ANGLE_DRIFT_RATE * age_s * past.sensor_sigma**2 * has_estimate
+            row.measured += bus.island_rate * age_s
+            past.variance, row.reading_weight = variance, min(1 / variance, MAX_WEIGHT)
+
+
+@compile_helper
+def _mark_stepped_buses(tables: Tables, estimate_age_us: int) -> None:
+    ends = tables.ends
+    for index in range(2 * tables.injection_start, 2 * tables.current_start):
+        past, element = tables.history[index], index >> 1
+        if past.innovation > 0:
+            is_injection = element < tables.flow_start
+            home = element - tables.injection_start if is_injection else ends[element - tables.flow_start].bus
+            far = home if is_injection else ends[element - tables.flow_start].far_bus
+            for bus_index in (home, far if far < tables.own_count else home):
+                bus = tables.buses[bus_index]
+                bus.step_size = max(bus.step_size, past.innovation)
+                bus.step_age_us = min(past.oldest_age_us, estimate_age_us)
+
+
 @compile_entry
-def load_quantities(
-    tables: Tables,
-    quantity_map: RecordArray,
-    quantities: RecordArray,
-    gateway_age_us: RecordArray,
-    times_us: tuple[int, int, int],
-) -> bool:
-    """Load the readings. Return whether any reading is surprising.
+def load_quantities(tables: Tables, times_us: tuple[int, int, int]) -> bool:
+    """Load the readings that `record_facts` has just added. Return whether any reading is surprising.
 
     Args:
         times_us: The as-of time, the age of the latest step or switching event, and the age of the previous estimate
             (negative without one).
     """
-    rows, history, estimates, ends = tables.rows, tables.history, tables.estimates, tables.ends
-    as_of_us, switching_age_us, estimate_age_us = times_us
-    is_surprising = has_lost_reading = False
-    age_sum_s = noise_sum = reading_count = 0.0
-    for index in range(len(quantity_map)):
-        quantity, target = quantities[index], quantity_map[index]
-        row, past, element, part = rows[target.row], history[target.row], target.row >> 1, target.row & 1
-        value, variance = quantity.value * target.scale, quantity.variance * target.scale**2
-        is_voltage = element < tables.injection_start
-        is_angle, is_injection = is_voltage and part == 0, not is_voltage and element < tables.flow_start
-        if target.is_constrained or not (math.isfinite(value) and 0 < variance < math.inf):
-            has_lost_reading |= row.reading_weight > 0 and not target.is_constrained
+    (as_of_us, switching_age_us, estimate_age_us), rows, history = times_us, tables.rows, tables.history
+    facts, first_current_row = tables.facts, 2 * tables.current_start
+    surprise_count, lost_count = _measure_innovations(tables, estimate_age_us), _measure_ages(tables)
+    for index in range(2 * tables.link_start):
+        row, past, fact = rows[index], history[index], facts[index]
+        if _has_reading(past, fact):
+            past.variance, past.hidden_variance, past.oldest_age_us = fact.variance, 0.0, fact.oldest_age_us
+            row.measured, row.reading_weight = fact.value, min(1 / fact.variance, MAX_WEIGHT)
+            row.age_us, row.sensor_count = fact.oldest_age_us - fact.span_us, fact.sensor_count
+            row.is_stale = fact.is_gateway_behind | (row.age_us > switching_age_us)
+        else:
             row.reading_weight, row.verdict = 0.0, ACCEPTED
-            continue
-        age_us, oldest_age_us = widen_integer(quantity.newest_age_us), widen_integer(quantity.oldest_age_us)
-        age_s = 0.5e-6 * (age_us + oldest_age_us)
-        noise_sum += AVERAGE_TIME_S / (AVERAGE_TIME_S + age_s)
-        age_sum_s, reading_count = age_sum_s + age_s, reading_count + 1
-        if is_angle:
-            _track_angle(tables.buses[element], value, age_s, as_of_us)
-            value += tables.buses[element].island_rate * age_s
-            variance += (UNKNOWN_RATE_SIGMA * age_s) ** 2 * (not tables.buses[element].has_rate)
-        if is_angle and estimate_age_us >= 0:
-            variance += ANGLE_DRIFT_RATE * age_s * past.sensor_sigma**2
-        past.variance, past.hidden_variance, past.oldest_age_us = variance, 0.0, oldest_age_us
-        was_present = row.reading_weight > 0
-        was_unsolved = was_present and row.weight == 0 and row.verdict == ACCEPTED
-        row.measured, row.reading_weight = value, min(1 / variance, MAX_WEIGHT)
-        row.age_us, row.sensor_count = age_us, quantity.sensor_count
-        row.is_stale = gateway_age_us[target.gateway] > CLOCK_TOLERANCE_US or age_us > switching_age_us
-        innovation = wrap_angle(value - estimates[target.row]) if is_angle else value - estimates[target.row]
-        shifted = innovation + tables.doubts[target.row].shift
-        innovation = shifted if abs(shifted) < abs(innovation) else innovation
-        limit = max((INNOVATION_SIGMAS * past.sensor_sigma) ** 2, NOISY_INNOVATION_SIGMAS**2 * variance)
-        limit += NOISY_INNOVATION_SIGMAS**2 * (past.doubt_variance + tables.doubts[target.row].shift_variance)
-        is_comparable = row.verdict == ACCEPTED and not (is_angle or was_unsolved) and element < tables.current_start
-        if innovation**2 > limit and is_comparable:
-            is_surprising = True
-            if not is_voltage and was_present and age_us <= estimate_age_us:
-                home = element - tables.injection_start if is_injection else ends[element - tables.flow_start].bus
-                far = home if is_injection else ends[element - tables.flow_start].far_bus
-                for bus_index in (home, far if far < tables.own_count else home):
-                    bus = tables.buses[bus_index]
-                    bus.step_size, bus.step_age_us = (
-                        max(bus.step_size, abs(innovation)),
-                        min(oldest_age_us, estimate_age_us),
-                    )
-
-    for index in range(len(ends)):
-        if ends[index].current_element >= 0 and (has_lost_reading or is_surprising):
-            history[2 * ends[index].current_element].is_corroborated = False
-    tables.reading_age_s[0] = min(age_sum_s / max(reading_count, 1.0), MAX_DRIFT_AGE_S)
-    tables.noise_share[0] = noise_sum / max(reading_count, 1.0)
-    return is_surprising
+    _advance_angles(tables, as_of_us, estimate_age_us >= 0)
+    if surprise_count > 0:
+        _mark_stepped_buses(tables, estimate_age_us)
+    for index in range(first_current_row, 2 * tables.link_start if surprise_count + lost_count > 0 else 0):
+        history[index].is_corroborated = False
+    return surprise_count > 0
 
 
 @compile_entry
@@ -309,14 +337,18 @@ def set_weights(tables: Tables, structure: Structure, is_isolated: bool, is_exac
     A current magnitude has two solutions, so it only refines a flow that other readings determine.
     """
     rows, buses, ends, point = tables.rows, tables.buses, tables.ends, tables.point
+    for index in range(2 * tables.current_start):
+        rows[index].weight = rows[index].reading_weight if rows[index].verdict == ACCEPTED else 0.0
     for index in range(tables.own_count):
         bus, angle = buses[index], rows[2 * index]
         injection = 2 * (tables.injection_start + index)
-        for row_index in (2 * index, 2 * index + 1, injection, injection + 1):
-            row = rows[row_index]
-            row.weight = row.reading_weight if bus.is_solved and row.verdict == ACCEPTED else 0.0
-            if row_index >= injection and bus.zero_injection_weight > 0 and bus.is_solved:
-                row.weight = bus.zero_injection_weight
+        if not bus.is_solved:
+            angle.weight = rows[2 * index + 1].weight = rows[injection].weight = rows[injection + 1].weight = 0.0
+            for position in range(bus.incident_start, bus.incident_stop):
+                first_row = 2 * (tables.flow_start + tables.incident_ends[position])
+                rows[first_row].weight = rows[first_row + 1].weight = 0.0
+        elif bus.zero_injection_weight > 0:
+            rows[injection].weight = rows[injection + 1].weight = bus.zero_injection_weight
         if bus.is_shunt_free:
             rows[injection + 1].weight = 0.0
         if angle.reading_weight > 0:
@@ -327,18 +359,10 @@ def set_weights(tables: Tables, structure: Structure, is_isolated: bool, is_exac
             angle.measured, angle.weight, angle.reading_weight = bus.reference_angle, REFERENCE_WEIGHT, 0.0
         if angle.weight > 0 or angle.reading_weight > 0:
             angle.measured = point[index, 0] + wrap_angle(angle.measured - point[index, 0])
-    for index in range(len(ends)):
-        end, first_row = ends[index], 2 * (tables.flow_start + index)
-        is_solved = end.is_own and buses[end.bus].is_solved
-        for row_index in (first_row, first_row + 1):
-            row = rows[row_index]
-            row.weight = row.reading_weight if is_solved and row.verdict == ACCEPTED else 0.0
-        if is_solved and end.mode == MODE_FREE and 0 < tables.branches[index // 2].modelled < BOTH_CLOSED:
-            _bound_open_flow(tables, index)
-        if end.current_element < 0:
-            continue
-        row = rows[2 * end.current_element]
-        row.weight = 0.0
+    for element in range(tables.current_start, tables.link_start):
+        row, index = rows[2 * element], widen_integer(make_unsigned(tables.history[2 * element].end))
+        end, first_row, row.weight = ends[index], 2 * (tables.flow_start + index), 0.0
+        is_solved = buses[end.bus].is_solved
         is_relaxed = tables.branches[index // 2].is_relaxed or tables.branches[index // 2].is_tap_free
         if is_solved and not (is_isolated or is_relaxed) and is_current_large(tables, end):
             is_paired = is_usable(rows[first_row]) and is_usable(rows[first_row + 1])
@@ -356,6 +380,8 @@ def set_weights(tables: Tables, structure: Structure, is_isolated: bool, is_exac
                 row.weight = row.reading_weight
     for element in range(tables.link_start, structure.element_count):
         index = structure.variable_slot[element - tables.link_start] - len(buses)
-        is_linked = ends[index].mode == MODE_SHORT and buses[ends[index].bus].is_solved
-        weight = tables.branches[index // 2].link_weight if is_linked else 0.0
+        end, branch, is_solved = ends[index], tables.branches[index // 2], buses[ends[index].bus].is_solved
+        if is_solved and end.mode == MODE_FREE and 0 < branch.modelled < BOTH_CLOSED:
+            _bound_open_flow(tables, index)
+        weight = branch.link_weight if is_solved and end.mode == MODE_SHORT else 0.0
         rows[2 * element].weight = rows[2 * element + 1].weight = weight

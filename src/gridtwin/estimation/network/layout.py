@@ -13,6 +13,7 @@ from typing import Final, TypeAlias
 import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array, RecordArray
+from gridtwin.columns import Columns
 from gridtwin.structs import Struct, define_struct
 
 # How the flow at a branch end is modelled.
@@ -211,6 +212,9 @@ HISTORY_DTYPE = np.dtype(
         ("gateway", "i4"),
         ("bus", "i4"),
         ("end", "i4"),  # Of a flow or a current.
+        ("innovation", "f4"),  # The size of a step of a power that this frame shows first; otherwise 0.
+        ("is_constrained", "?"),  # It has a sensor, but the model has no injection there.
+        ("is_void", "?"),  # Scratch of `apply_verdicts`.
         ("is_corroborated", "?"),  # For a current: other readings determine the flow's direction.
     ],
     align=True,
@@ -228,6 +232,8 @@ FACT_DTYPE = np.dtype(
         ("span_us", "i4"),  # From the oldest of the fused readings to the newest.
         ("fingerprint", "u2"),
         ("flags", "u1"),
+        ("sensor_count", "u1"),
+        ("is_gateway_behind", "?"),  # It has not reported up to the as-of time.
         ("is_present", "?"),
         ("is_repeated", "?"),
         ("is_transformed", "?"),  # A step reversed it or multiplied it by a power of ten, and nothing confirms that.
@@ -265,6 +271,9 @@ DOUBT_DTYPE = np.dtype(
     align=True,
 )
 
+BASIS_DTYPE = np.dtype([("weight", "f4"), ("variance", "f4")])
+"""A row in the latest global `compute_variances`."""
+
 QUANTITY_MAP_DTYPE = np.dtype([("scale", "f8"), ("row", "i4"), ("gateway", "i4"), ("is_constrained", "?")], align=True)
 
 TREND_DTYPE = np.dtype(
@@ -272,7 +281,10 @@ TREND_DTYPE = np.dtype(
         ("previous", "f4"),  # The previous estimate; NaN if it was undetermined.
         ("deviation", "f4"),  # Of the estimate from its moving average.
         ("volatility", "f4"),  # The moving average of the squared deviation, less the share of noise.
+        ("movement", "f4"),  # The squared deviation, in variances and within a limit.
         ("lag_variance", "f4"),
+        ("sigma", "f8"),  # To be published, if the row is observed or determined.
+        ("plain_label", "u1"),  # The Label, if the row alone decides that it is known, and it is not rejected; else 0.
         ("adopted_variance", "f4"),  # As published by the area's previous worker; 0 once it has been used.
         ("sensor_sigma", "f4"),  # Of the row's sensor or, for a flow, the larger of both ends'; 0 without a sensor.
         ("baseline", "f4"),  # Of a reactive injection: its latest observed estimate, or else its first. 0 for none.
@@ -389,9 +401,9 @@ class Tables(Struct):
     branches: RecordArray
     incident_ends: IndexArray
     flow_source: ByteArray
-    rows: RecordArray
-    history: RecordArray
-    facts: RecordArray
+    rows: Columns
+    history: Columns
+    facts: Columns
     steps: RecordArray
     """A ring buffer of the latest steps."""
     step_count: Int64Array
@@ -400,10 +412,9 @@ class Tables(Struct):
     """Of each row's first reading."""
     reported_times_us: Int64Array
     """For each gateway, the time up to which it had reported in the previous frame."""
-    doubts: RecordArray
-    trends: RecordArray
-    variance_basis: FloatArray
-    """Shape (row_count, 2), in float32: each row's weight and variance in the latest global `compute_variances`."""
+    doubts: Columns
+    trends: Columns
+    variance_basis: Columns
     is_critical: BoolArray
     """Whether each row's value rests on a critical sensor."""
     variance_error: FloatArray

@@ -24,7 +24,7 @@ MAX_ANGLE_STEP_RAD = 0.6
 
 @compile_inline
 def wrap_angle(angle: float) -> float:
-    return angle - 2 * math.pi * math.floor(angle / (2 * math.pi) + 0.5)
+    return angle - 2 * math.pi * float(np.floor(angle * (0.5 / math.pi) + 0.5))
 
 
 @compile_inline

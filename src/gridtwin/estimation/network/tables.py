@@ -3,6 +3,7 @@
 import numpy as np
 
 from gridtwin.arrays import IndexArray, RecordArray
+from gridtwin.columns import Columns
 from gridtwin.estimation.boundary.blocks import Boundary
 from gridtwin.estimation.network import layout
 from gridtwin.estimation.network.corrections import set_all_branch_terms
@@ -188,15 +189,16 @@ class TableBuilder:
         np.minimum.at(sigma, sensor_quantity, sensor_sigmas)
         sigma *= quantity_map["scale"]
         row_count = 2 * (link_start + len(ends))
-        history = np.zeros(row_count, layout.HISTORY_DTYPE)
+        history = Columns(row_count, layout.HISTORY_DTYPE)
         history["gateway"] = -1
         history["gateway"][quantity_map["row"]] = quantity_map["gateway"]
         history["sensor_sigma"][quantity_map["row"]] = sigma
+        history["is_constrained"][quantity_map["row"]] = quantity_map["is_constrained"]
         targets = quantity_map[sensor_quantity]
         np.maximum.at(history["max_sensor_sigma"], targets["row"], sensor_sigmas * targets["scale"])
         history["bus"][quantity_map["row"]], history["end"][quantity_map["row"]] = home_bus, end_index
 
-        trends = np.zeros(row_count, layout.TREND_DTYPE)
+        trends = Columns(row_count, layout.TREND_DTYPE)
         trends["sensor_sigma"] = history["sensor_sigma"]
         flow_sigmas = trends["sensor_sigma"][2 * flow_start : 2 * current_start].reshape(-1, 2, 2)
         flow_sigmas[:] = flow_sigmas.max(axis=1, keepdims=True)
@@ -240,16 +242,16 @@ class TableBuilder:
             branches=branches,
             incident_ends=incident_ends,
             flow_source=np.zeros(len(ends), np.uint8),
-            rows=np.zeros(row_count, layout.ROW_DTYPE),
+            rows=Columns(row_count, layout.ROW_DTYPE),
             history=history,
-            facts=np.zeros(row_count, layout.FACT_DTYPE),
+            facts=Columns(row_count, layout.FACT_DTYPE),
             steps=np.zeros(len(kind) + 1, layout.STEP_DTYPE),
             step_count=np.zeros(1, np.int64),
             first_times_us=np.zeros(row_count, np.int64),
             reported_times_us=np.zeros(partition.gateway_start[area + 1] - partition.gateway_start[area], np.int64),
-            doubts=np.zeros(row_count, layout.DOUBT_DTYPE),
+            doubts=Columns(row_count, layout.DOUBT_DTYPE),
             trends=trends,
-            variance_basis=np.zeros((row_count, 2), np.float32),
+            variance_basis=Columns(row_count, layout.BASIS_DTYPE),
             is_critical=np.zeros(row_count, np.bool_),
             variance_error=np.zeros(1),
             tie_ends=np.flatnonzero(ends["is_own"] & (ends["tie_slot"] >= 0)).astype(np.int32),

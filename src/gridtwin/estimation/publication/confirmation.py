@@ -16,11 +16,12 @@ import math
 import numpy as np
 
 from gridtwin.arrays import IndexArray, Int64Array, RecordArray
+from gridtwin.columns import Columns
 from gridtwin.estimation.compilation import (
     compile_entry,
     compile_helper,
     compile_inline,
-    widen_integer,
+    make_unsigned,
 )
 from gridtwin.estimation.publication.cells import (
     ANGLE_COLUMN,
@@ -70,6 +71,12 @@ _HISTORY_DTYPE = np.dtype(
         ("noise_sigma", "f4"),  # The smallest recent sigma; infinite before the first.
         ("held_sigma", "f4"),  # The largest sigma since `held_at_us`.
         ("held_share", "f4"),
+        ("is_voltage", "?"),
+        # Of the latest version:
+        ("value", "f8"),  # NaN for an unknown value and for an angle.
+        ("sigma", "f4"),
+        ("age_us", "i4"),  # Of the oldest reading on which it rests.
+        ("min_sigma", "f4"),  # 0 without a value.
     ]
 )
 DOUBT_DTYPE = np.dtype(
@@ -203,9 +210,8 @@ def _compute_min_sigma(past: RecordArray, value: float) -> float:
 
 
 @compile_inline
-def _needs_record(past: RecordArray, cell: int, bus_cell_count: int) -> bool:
-    is_voltage = cell < bus_cell_count and cell % CELLS_PER_ELEMENT == VOLTAGE_COLUMN
-    harmless_sigma = (MIN_VOLTAGE_ERROR_PU if is_voltage else MIN_POWER_ERROR_MW) / COVERING_SIGMAS
+def _needs_record(past: RecordArray) -> bool:
+    harmless_sigma = (MIN_VOLTAGE_ERROR_PU if past["is_voltage"] else MIN_POWER_ERROR_MW) / COVERING_SIGMAS
     return _compute_min_sigma(past, float(past["latest_value"])) > max(float(past["noise_sigma"]), harmless_sigma)
 
 
@@ -214,7 +220,7 @@ class ConfirmationHistory(Struct):
     """What one area's live versions have published, for the rules 3 and 4."""
 
     index: CellIndex
-    cells: RecordArray
+    cells: Columns
     as_of_us: int
     search_wait_us: int
     """For how long the area has waited for a search. The readings of that time may be faulty, and confirm nothing."""
@@ -224,7 +230,8 @@ class ConfirmationHistory(Struct):
     def __init__(self, index: CellIndex, bus_keys: Int64Array, branch_keys: Int64Array) -> None:
         self.index, self._bus_count, self.has_doubt = index, len(bus_keys), True
         self._keys = np.concatenate([bus_keys, branch_keys]).astype(np.int64)
-        self.cells = np.zeros(len(index.cell_rows), _HISTORY_DTYPE)
+        self.cells = Columns(len(index.cell_rows), _HISTORY_DTYPE)
+        self.cells["is_voltage"][VOLTAGE_COLUMN : CELLS_PER_ELEMENT * len(bus_keys) : CELLS_PER_ELEMENT] = True
         self.cells["confirmed_value"] = self.cells["latest_value"] = np.nan
         self.cells["held_share"], self.cells["noise_sigma"] = OLD_HELD_SIGMA_SHARE, np.inf
 
@@ -232,7 +239,7 @@ class ConfirmationHistory(Struct):
         if not self.has_doubt:
             return b""
         doubts = np.empty(len(self.cells), DOUBT_DTYPE)
-        return doubts[: _list_doubts(self.cells, self._keys, self._bus_count, self.as_of_us, doubts)].tobytes()
+        return doubts[: _list_doubts(self, self._keys, self._bus_count, doubts)].tobytes()
 
     def adopt_history(self, state: State | None, encoded_doubts: bytes, as_of_us: int) -> None:
         """Continue from the version of `as_of_us`, which another worker or model has published."""
@@ -254,6 +261,17 @@ class ConfirmationHistory(Struct):
             history["held_at_us"][rows] = as_of_us - 1000 * records["held_age_ms"].astype(np.int64)
 
 
+@compile_inline
+def _load_cells(
+    index: CellIndex, history: Columns, quantities: RecordArray, cells: RecordArray, element: int, nearby_age_us: int
+) -> None:
+    for column in range(CELLS_PER_ELEMENT):
+        target, cell = cells[column], CELLS_PER_ELEMENT * element + column
+        past, row = history[cell], _get_own_row(index, quantities, target, cell)
+        past.value, past.sigma = target.value, target.sigma
+        past.age_us = nearby_age_us if row == NO_ROW else quantities[np.uint64(row)].oldest_age_us
+
+
 @compile_entry
 def cover_history(
     confirmation: ConfirmationHistory,
@@ -267,52 +285,48 @@ def cover_history(
 
     `quantities` are its frame's, and `ages_us` are of the oldest reading near each bus.
     """
-    index, history, has_doubt = confirmation.index, confirmation.cells, False
+    index, history, doubt_count = confirmation.index, confirmation.cells, 0
     elapsed_us, confirmation.as_of_us = as_of_us - confirmation.as_of_us, as_of_us
     for cell in range(len(history) if elapsed_us < 0 else 0):  # The cluster's clock was corrected.
         past = history[cell]
         past.changed_at_us, past.held_at_us = min(past.changed_at_us, as_of_us), min(past.held_at_us, as_of_us)
     noise_growth = 1 + NOISE_GROWTH_PER_S * 1e-6 * min(max(elapsed_us, 0), MAX_READING_AGE_US)
-    for element in range(len(buses) + len(branches)):
-        branch = element - len(buses)
-        cells = buses[element] if branch < 0 else branches[np.uint64(branch)]
-        ends = (
-            (element, element)
-            if branch < 0
-            else (widen_integer(index.end_buses[branch, 0]), widen_integer(index.end_buses[branch, 1]))
-        )
-        nearby_age_us = max(ages_us[np.uint64(ends[0])], ages_us[np.uint64(ends[1])])
-        for column in range(CELLS_PER_ELEMENT):
-            cell = CELLS_PER_ELEMENT * element + column
-            target, past = cells[column], history[np.uint64(cell)]
-            past.noise_sigma *= noise_growth
-            if branch < 0 and column == ANGLE_COLUMN and not math.isnan(target.value):
-                continue
-            if not math.isnan(target.value):
-                row = _get_own_row(index, quantities, target, cell)
-                age_us = nearby_age_us if row == NO_ROW else quantities[np.uint64(row)].oldest_age_us
-                read_at_us = as_of_us - max(age_us, confirmation.search_wait_us)
-                _update_history(past, target.value, np.float64(target.sigma), read_at_us, as_of_us)
-                min_sigma = _compute_min_sigma(past, target.value)
-                if target.sigma < min_sigma:
-                    _raise_sigma(index, buses, branches, cell, min_sigma)
-                if (
-                    branch >= 0
-                    and cells[column ^ _FAR_END].sigma < min_sigma
-                    and row != NO_ROW
-                    and index.cell_rows[cell ^ _FAR_END] == NO_ROW
-                ):
-                    _raise_sigma(index, buses, branches, cell ^ _FAR_END, min_sigma)
-            has_doubt = has_doubt or _needs_record(past, cell, buses.size)
-    confirmation.has_doubt = has_doubt
+    search_wait_us = confirmation.search_wait_us
+    for bus in range(len(buses)):
+        _load_cells(index, history, quantities, buses[bus], bus, ages_us[bus])
+        history[CELLS_PER_ELEMENT * bus + ANGLE_COLUMN].value = math.nan
+    for branch in range(len(branches)):
+        first, second = make_unsigned(index.end_buses[branch, 0]), make_unsigned(index.end_buses[branch, 1])
+        age_us = max(ages_us[first], ages_us[second])
+        _load_cells(index, history, quantities, branches[branch], len(buses) + branch, age_us)
+    for cell in range(len(history)):
+        history[cell].noise_sigma *= noise_growth
+    for cell in range(len(history)):
+        past = history[cell]
+        if not math.isnan(past.value):
+            read_at_us = as_of_us - max(past.age_us, search_wait_us)
+            _update_history(past, past.value, np.float64(past.sigma), read_at_us, as_of_us)
+    for cell in range(len(history)):
+        past = history[cell]
+        past.min_sigma = 0.0 if math.isnan(past.value) else _compute_min_sigma(past, past.value)
+        doubt_count += _needs_record(past)
+    for cell in range(len(history)):
+        min_sigma = np.float64(history[cell].min_sigma)
+        if history[cell].sigma < min_sigma:
+            _raise_sigma(index, buses, branches, cell, min_sigma)
+        if history[cell ^ _FAR_END].sigma < min_sigma and cell >= buses.size:
+            has_reading = _get_own_row(index, quantities, get_cell(buses, branches, cell), cell) != NO_ROW
+            if has_reading and index.cell_rows[cell ^ _FAR_END] == NO_ROW:
+                _raise_sigma(index, buses, branches, cell ^ _FAR_END, min_sigma)
+    confirmation.has_doubt = doubt_count > 0
 
 
 @compile_entry
-def _list_doubts(history: RecordArray, keys: Int64Array, bus_count: int, as_of_us: int, doubts: RecordArray) -> int:
-    count = 0
+def _list_doubts(confirmation: ConfirmationHistory, keys: Int64Array, bus_count: int, doubts: RecordArray) -> int:
+    history, as_of_us, count = confirmation.cells, confirmation.as_of_us, 0
     for cell in range(len(history)):
         past, element = history[cell], cell // CELLS_PER_ELEMENT
-        if _needs_record(past, cell, CELLS_PER_ELEMENT * bus_count):
+        if _needs_record(past):
             doubt, count = doubts[count], count + 1
             doubt.key, doubt.column = (
                 keys[element],

@@ -99,28 +99,53 @@ def _has_known_context(tables: Tables, index: int) -> bool:
 
 
 @compile_inline
+def _get_excess(row: RecordArray) -> float:
+    return get_observed_excess(row) if is_observed(row) else float(row["excess"])
+
+
+@compile_entry
+def compute_sigmas(tables: Tables) -> None:
+    """Set `sigma` and `plain_label` in the trends, for `label_buses` and `label_branches`."""
+    rows, doubts, trends = tables.rows, tables.doubts, tables.trends
+    for index in range(2 * tables.current_start):
+        row, doubt, trend = rows[index], doubts[index], trends[index]
+        variance = row.variance + trend.lag_variance + doubt.parameter_variance
+        trend.sigma = math.sqrt(variance + _get_excess(row))
+        is_exact = is_determined(row) & (row.excess <= EXACT_EXCESS_RATIO * row.variance) & (not is_rejected(row))
+        trend.plain_label = _OBSERVED if is_observed(row) else _INFERRED if is_exact else _UNKNOWN
+    for index in range(2 * tables.current_start):
+        row, doubt, trend = rows[index], doubts[index], trends[index]
+        if doubt.protection_variance != 0:  # A sigma grows only if it does not cover a hidden error and the noise yet.
+            variance = row.variance + trend.lag_variance + doubt.parameter_variance
+            noise_sigma = PROTECTION_NOISE_SIGMAS / PROTECTION_SIGMAS * math.sqrt(variance)
+            variance = max(variance, (math.sqrt(doubt.protection_variance) + noise_sigma) ** 2)
+            trend.sigma = math.sqrt(variance + _get_excess(row))
+
+
+@compile_helper
+def _label_doubtful_row(tables: Tables, index: int, unknown_reason: int) -> tuple[int, int]:
+    """Return the label and the reason of a row without a `plain_label`."""
+    row = tables.rows[index]
+    if is_determined(row) and (row.excess <= EXACT_EXCESS_RATIO * row.variance or _has_known_context(tables, index)):
+        return _INFERRED, _SENSOR_REJECTED if is_rejected(row) else _DETERMINED
+    if row.reading_weight > 0 and (is_rejected(row) or row.verdict == layout.DIVERGED):
+        return _UNKNOWN, _SENSOR_REJECTED if is_rejected(row) else _NOT_CONVERGED
+    return _UNKNOWN, unknown_reason
+
+
+@compile_inline
 def _write_row(
     target: RecordArray, tables: Tables, index: int, value: float, scale: float, unknown_reason: int
 ) -> None:
-    row, doubt = tables.rows[np.uint64(index)], tables.doubts[np.uint64(index)]
-    variance = row["variance"] + tables.trends[np.uint64(index)].lag_variance + doubt.parameter_variance
-    if doubt.protection_variance != 0:  # A sigma grows only if it does not cover a hidden error and the noise already.
-        noise_sigma = PROTECTION_NOISE_SIGMAS / PROTECTION_SIGMAS * math.sqrt(variance)
-        variance = max(variance, (math.sqrt(doubt.protection_variance) + noise_sigma) ** 2)
-    has_reading = row["reading_weight"] > 0
-    if is_observed(row):
-        variance += get_observed_excess(row) if row["excess"] != 0 else 0.0
-        _write_value(target, value * scale, math.sqrt(variance) * scale, _OBSERVED, _MEASURED)
-    elif is_determined(row) and (
-        row["excess"] <= EXACT_EXCESS_RATIO * row["variance"] or _has_known_context(tables, index)
-    ):
-        reason = _SENSOR_REJECTED if is_rejected(row) else _DETERMINED
-        _write_value(target, value * scale, math.sqrt(variance + row["excess"]) * scale, _INFERRED, reason)
-    elif has_reading and (is_rejected(row) or row["verdict"] == layout.DIVERGED):
-        _write_value(target, 0.0, 0.0, _UNKNOWN, _SENSOR_REJECTED if is_rejected(row) else _NOT_CONVERGED)
+    label, sigma = widen_integer(tables.trends[index].plain_label), tables.trends[index].sigma * scale
+    flags = _CRITICAL * tables.is_critical[np.uint64(index)]
+    if label != _UNKNOWN:
+        _write_value(target, value * scale, sigma, label, _MEASURED if label == _OBSERVED else _DETERMINED)
     else:
-        _write_value(target, 0.0, 0.0, _UNKNOWN, unknown_reason)
-    target["flags"] = _CRITICAL if tables.is_critical[np.uint64(index)] & (target["label"] != _UNKNOWN) else 0
+        label, reason = _label_doubtful_row(tables, index, unknown_reason)
+        _write_value(target, value * scale, sigma, label, reason)
+        flags *= label != _UNKNOWN
+    target["flags"] = flags
 
 
 @compile_inline
@@ -156,17 +181,41 @@ def _update_shunt_sigma(tables: Tables, bus: int) -> float:
     return float(min(size, abs(tables.estimates[index] - trend.baseline)) / REFUTATION_SIGMAS)
 
 
+@compile_inline
+def _write_bus_value(target: RecordArray, tables: Tables, bus: int, column: int, index: int, base_mva: float) -> None:
+    """Write the estimate of row `index`, or the model's zero injection."""
+    estimate = tables.estimates[np.uint64(index)]
+    if column == 0:
+        _write_row(target, tables, index, estimate, 1.0, _UNOBSERVABLE)
+    elif column == 1:
+        _write_row(target, tables, index, wrap_angle(estimate), 180 / math.pi, _UNOBSERVABLE)
+    elif tables.buses[bus].zero_injection_weight > 0:
+        sigma = math.sqrt(tables.doubts[index].protection_variance) * base_mva
+        _write_value(target, 0.0, sigma, _INFERRED, _DETERMINED)
+    else:
+        _write_row(target, tables, index, estimate, base_mva, _UNOBSERVABLE)
+        if column == 3 and target["label"] != _UNKNOWN:
+            target["sigma"] = max(target["sigma"], _update_shunt_sigma(tables, bus) * base_mva)
+
+
 @compile_entry
 def label_buses(tables: Tables, base_mva: float, values: RecordArray, energized: RecordArray) -> None:
-    rows, estimates = tables.rows, tables.estimates
+    rows, is_disputed = tables.rows, False
+    for index in range(len(tables.branches)):
+        is_disputed = is_disputed or _is_zero_flow_disputed(tables, 2 * index)
     for index in range(tables.own_count):
         bus, voltage = tables.buses[index], rows[2 * index + 1]
         injection = 2 * (tables.injection_start + index)
         row_indices = (2 * index + 1, 2 * index, injection, injection + 1)
         has_disputed_flow = False
-        for position in range(bus.incident_start, bus.incident_stop):
+        for position in range(bus.incident_start, bus.incident_stop if is_disputed else 0):
             has_disputed_flow |= _is_zero_flow_disputed(tables, widen_integer(tables.incident_ends[position]))
-        for column in range(4):
+        is_ordinary = (bus.energization == LIVE) & bus.is_solved & bus.has_reference
+        is_ordinary &= not (bus.is_unexplained | bus.is_unsettled | bus.is_shunt_free | has_disputed_flow)
+        if is_ordinary:
+            for column in range(4):
+                _write_bus_value(values[index, column], tables, index, column, row_indices[column], base_mva)
+        for column in range(0 if is_ordinary else 4):
             target, row_index = values[index, column], row_indices[column]
             if bus.energization == DEAD and column != 1:
                 _write_zero(target, rows[row_index], _DE_ENERGIZED)
@@ -175,8 +224,7 @@ def label_buses(tables: Tables, base_mva: float, values: RecordArray, energized:
             elif bus.is_unsettled:
                 _write_value(target, 0.0, 0.0, _UNKNOWN, _NOT_CONVERGED)
             elif column >= 2 and bus.zero_injection_weight > 0:
-                sigma = math.sqrt(tables.doubts[row_index].protection_variance) * base_mva
-                _write_value(target, 0.0, sigma, _INFERRED, _DETERMINED)
+                _write_bus_value(target, tables, index, column, row_index, base_mva)
             elif bus.energization in (DEAD, DISPUTED):
                 _write_value(target, 0.0, 0.0, _UNKNOWN, _DE_ENERGIZED if bus.energization == DEAD else _CONTRADICTED)
             elif not bus.is_solved:
@@ -186,11 +234,7 @@ def label_buses(tables: Tables, base_mva: float, values: RecordArray, energized:
             elif column == 1 and not bus.has_reference:
                 _write_value(target, 0.0, 0.0, _UNKNOWN, _NO_ANGLE_REFERENCE)
             else:
-                value = wrap_angle(estimates[row_index]) if column == 1 else estimates[row_index]
-                scale = base_mva if column >= 2 else (180 / math.pi if column == 1 else 1.0)
-                _write_row(target, tables, row_index, value, scale, _UNOBSERVABLE)
-                if column == 3 and target.label != _UNKNOWN:
-                    target.sigma = max(target.sigma, _update_shunt_sigma(tables, index) * base_mva)
+                _write_bus_value(target, tables, index, column, row_index, base_mva)
         state = energized[index]
         if bus.energization == LIVE:
             state.value = 1

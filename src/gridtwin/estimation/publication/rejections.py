@@ -83,8 +83,10 @@ def list_rejections(
 ) -> RecordArray:
     """Return `State.rejections`. A sensor that is in `previous` keeps its `since_us`."""
     reasons = np.zeros(len(index.sensor_quantity), np.uint8)
-    first, stop = len(reasons), 0
-    for quantity in range(len(quantity_map)):
+    first, stop, rejected_count = len(reasons), 0, 0
+    for row_index in range(2 * tables.link_start):
+        rejected_count += is_rejected(tables.rows[row_index])
+    for quantity in range(len(quantity_map) if rejected_count > 0 else 0):
         row_index = quantity_map[quantity].row
         row = tables.rows[row_index]
         if not is_rejected(row):

@@ -172,6 +172,7 @@ def update_lag_variances(
 @compile_stage
 def label_values(builder: StateBuilder, tie_table: RecordArray, state: StateTables) -> None:
     buses, energized, branches, _ = state
+    labels.compute_sigmas(builder._tables)
     labels.label_buses(builder._tables, builder._base_mva, buses, energized)
     labels.label_branches(builder._tables, tie_table, builder._base_mva, branches)
 

@@ -5,6 +5,7 @@ import math
 import numpy as np
 
 from gridtwin.arrays import IndexArray, RecordArray
+from gridtwin.columns import add_unordered, keep_largest
 from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_helper, compile_inline
 from gridtwin.estimation.measurements.readings import is_determined, is_observed
 from gridtwin.estimation.network.layout import DIVERGED, MODE_SERIES, MODE_SHORT, Tables
@@ -23,9 +24,9 @@ from gridtwin.estimation.parameters import (
 def _get_step_weight(tables: Tables, index: int) -> float:
     """A zero injection counts with the sigma of the sensors around it, and a current only refines other readings."""
     row = tables.rows[index]
-    if row.reading_weight == 0 and row.weight > 0 and index < 2 * tables.flow_start:
-        return float(max(row.weight * CONSTRAINT_WEIGHT_RATIO, MIN_CONSTRAINT_WEIGHT))
-    return float(row.weight * (CURRENT_WEIGHT_RATIO if index >= 2 * tables.current_start else 1.0))
+    weight = row.weight * (CURRENT_WEIGHT_RATIO if index >= 2 * tables.current_start else 1.0)
+    is_constraint = (row.reading_weight == 0) & (row.weight > 0) & (index < 2 * tables.flow_start)
+    return float(max(row.weight * CONSTRAINT_WEIGHT_RATIO, MIN_CONSTRAINT_WEIGHT) if is_constraint else weight)
 
 
 @compile_inline
@@ -40,12 +41,11 @@ def measure_step(tables: Tables) -> tuple[float, float, float]:
     rows, values, estimates = tables.rows, tables.values, tables.estimates
     error = change = residual = total = 0.0
     for index in range(2 * tables.link_start):
-        if rows[index].weight > 0:
-            weight = _get_step_weight(tables, index)
-            error = max(error, _get_squared_error(tables, index))
-            change = max(change, (estimates[index] - values[index]) ** 2 * weight)
-            residual = max(residual, (rows[index].measured - estimates[index]) ** 2 * weight)
-        total += estimates[index]
+        weight = _get_step_weight(tables, index)
+        error = keep_largest(error, _get_squared_error(tables, index))
+        change = keep_largest(change, (estimates[index] - values[index]) ** 2 * weight)
+        residual = keep_largest(residual, (rows[index].measured - estimates[index]) ** 2 * weight)
+        total = add_unordered(total, estimates[index])
     if not math.isfinite(total):
         return math.inf, math.inf, math.inf
     return math.sqrt(error), math.sqrt(change), math.sqrt(residual)

@@ -8,27 +8,36 @@ import math
 
 import numpy as np
 
-from gridtwin.arrays import FloatArray
-from gridtwin.estimation.compilation import compile_allocating, compile_entry
+from gridtwin.arrays import FloatArray, RecordArray
+from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_inline
 from gridtwin.estimation.network.layout import CRITICAL_SIDE, Structure, Tables
 from gridtwin.estimation.parameters import CRITICAL_REDUNDANCY, DIFFERENCE_TOLERANCE
 from gridtwin.estimation.solver.sparse import compute_probe, is_effect_significant, multiply_covariance
 
 
+@compile_inline
+def _is_critical(row: RecordArray) -> bool:
+    redundancy = 1 - row["weight"] * row["variance"]
+    # A reused covariance makes the redundancy inexact. The residual is exact, and a critical row has none.
+    has_no_residual = row["weight"] * row["residual"] ** 2 < CRITICAL_REDUNDANCY**2
+    is_critical = (redundancy < CRITICAL_REDUNDANCY) | ((redundancy < DIFFERENCE_TOLERANCE) & has_no_residual)
+    return bool(is_critical & (row["reading_weight"] > 0) & (row["sensor_count"] <= 1))
+
+
 @compile_entry
-def draw_critical_errors(tables: Tables, errors: FloatArray) -> tuple[bool, bool]:
-    """Set `errors` to each critical row's weighted error. Return whether there is any, and whether any is new."""
-    has_critical = has_new = False
+def draw_critical_errors(tables: Tables, errors: FloatArray, has_errors: bool) -> tuple[bool, bool]:
+    """Set `errors` to each critical row's weighted error. Return whether there is any, and whether any is new.
+
+    Without `has_errors`, they are all 0 so far.
+    """
+    critical_count, has_new = 0, False
     for index in range(2 * tables.link_start):
-        row = tables.rows[index]
-        redundancy = 1 - row.weight * row.variance
-        # A reused covariance makes the redundancy inexact. The residual is exact, and a critical row has none.
-        has_no_residual = row.weight * row.residual**2 < CRITICAL_REDUNDANCY**2
-        is_critical = redundancy < CRITICAL_REDUNDANCY or (redundancy < DIFFERENCE_TOLERANCE and has_no_residual)
-        is_critical &= row.reading_weight > 0 and row.sensor_count <= 1
-        has_critical, has_new = has_critical or is_critical, has_new or (is_critical and errors[index] == 0)
+        critical_count += _is_critical(tables.rows[index])
+    for index in range(2 * tables.link_start if has_errors or critical_count > 0 else 0):
+        row, is_critical = tables.rows[index], _is_critical(tables.rows[index])
+        has_new |= is_critical and errors[index] == 0
         errors[index] = math.sqrt(row.weight) * compute_probe(1.0, 0.0, index, 1) if is_critical else 0.0
-    return has_critical, has_new
+    return critical_count > 0, has_new
 
 
 @compile_entry

@@ -10,6 +10,7 @@ import math
 import numpy as np
 
 from gridtwin.arrays import FloatArray, IndexArray, RecordArray
+from gridtwin.columns import add_unordered, keep_largest
 from gridtwin.estimation.compilation import (
     compile_allocating,
     compile_entry,
@@ -259,6 +260,7 @@ def compute_variances(tables: Tables, structure: Structure, is_global: bool) -> 
     """Complete `covariance` on the factor's pattern, from its boundary block, and set each row's variance."""
     _invert_on_pattern(structure)
     rows, jacobian, pairs, pair_start = tables.rows, structure.jacobian, structure.pairs, structure.pair_start
+    basis = tables.variance_basis
     for element in range(structure.element_count):
         sums = broadcast_value(0.0)
         for pair in range(
@@ -273,21 +275,21 @@ def compute_variances(tables: Tables, structure: Structure, is_global: bool) -> 
             # The merge tree can amplify rounding errors until a variance is negative. The error then bounds it.
             rows[index].variance = abs(variance) if is_global else max(variance, 0.0)
             if is_global:
-                tables.variance_basis[index, 0], tables.variance_basis[index, 1] = rows[index].weight, abs(variance)
+                basis[index].weight, basis[index].variance = rows[index].weight, abs(variance)
 
 
 @compile_entry
 def measure_weight_change(tables: Tables) -> float:
     """Return the largest relative change in a row's variance that its weight has caused since `variance_basis`."""
-    rows, basis = tables.rows, tables.variance_basis
+    rows, basis, first_current_row = tables.rows, tables.variance_basis, 2 * tables.current_start
     largest = removed_active = removed_reactive = 0.0
     for index in range(2 * tables.link_start):
-        row, weight, variance = rows[index], basis[index, 0], basis[index, 1]
+        row, weight, variance = rows[index], basis[index].weight, basis[index].variance
         # P and angles barely check Q and magnitudes, and a current is never a flow's only evidence.
-        if row.weight < REMOVED_WEIGHT_RATIO * weight and index < 2 * tables.current_start:
-            removed_active += weight * variance * (1 - index % 2)
-            removed_reactive += weight * variance * (index % 2)
-        largest = max(largest, abs(row.weight - weight) * (variance + (row.excess if weight == 0 else 0.0)))
+        is_removed = (row.weight < REMOVED_WEIGHT_RATIO * weight) & (index < first_current_row)
+        removed_active = add_unordered(removed_active, weight * variance if is_removed & (index & 1 == 0) else 0.0)
+        removed_reactive = add_unordered(removed_reactive, weight * variance if is_removed & (index & 1 == 1) else 0.0)
+        largest = keep_largest(largest, abs(row.weight - weight) * (variance + (row.excess if weight == 0 else 0.0)))
     return math.inf if max(removed_active, removed_reactive) > MAX_REMOVED_LEVERAGE else largest
 
 

@@ -126,7 +126,9 @@ def update_rows(variances: Variances, structure: Structure) -> bool:
 def find_critical_rows(variances: Variances, structure: Structure) -> None:
     """Call this once the rows have new variances, and the residuals of the same solve."""
     rows, count = variances._tables.rows, 0
-    variances._has_critical, has_new = critical.draw_critical_errors(variances._tables, variances._critical_errors)
+    variances._has_critical, has_new = critical.draw_critical_errors(
+        variances._tables, variances._critical_errors, variances._has_critical
+    )
     variances.has_new_critical |= has_new
     for index in range(2 * structure.element_count):
         if rows[index].excess > rows[index].variance and rows[index].weight == 0:

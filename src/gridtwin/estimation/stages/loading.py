@@ -97,7 +97,7 @@ def _load_tables(
     if area.inputs.has_frame:
         has_returned |= failures.update_failures(area.failures, excluded, as_of_us)
     times_us = as_of_us, min(switching_age_us, step_age_us), elapsed_us
-    has_large_innovation = readings.load_quantities(tables, area.quantity_map, quantities, ages_us, times_us)
+    has_large_innovation = readings.load_quantities(tables, times_us)
     if area.inputs.is_live:
         expiry.expire_silent_gateways(tables, ages_us)
     operations.restore_change_ages(history, as_of_us)

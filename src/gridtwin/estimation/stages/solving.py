@@ -51,8 +51,8 @@ _DIVERGED = 7
 
 @compile_entry
 def _remove_weights(tables: Tables) -> None:
-    for row in tables.rows:
-        row.weight = 0.0
+    for index in range(len(tables.rows)):
+        tables.rows[index].weight = 0.0
 
 
 @compile_stage
