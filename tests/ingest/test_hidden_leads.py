@@ -18,8 +18,8 @@ async def connect_with_round_trip(shard, round_trip_s, channel="live", **fields)
 
 def advance_node_time(shard, duration_s):
     for accepted in shard.servers[0]._connections:
-        for name in {"welcome_time_us", "permission_time_us"} & set(vars(accepted)):
-            setattr(accepted, name, getattr(accepted, name) - round(duration_s * 1e6))
+        accepted.welcome_time_us -= round(duration_s * 1e6)
+        accepted.permission_time_us -= round(duration_s * 1e6)
 
 
 async def assert_refusal(connection):

@@ -401,12 +401,12 @@ class Committer:
         else:
             self.replayed_reading_count += reading_count
         self._acknowledged_readings[kind].inc(reading_count)
-        cpu_s, start = time.thread_time(), 0
+        cpu_s, start, outputs = time.thread_time(), 0, [connection.output for connection in connections]
         # Consecutive acknowledgements for one connection share a write.
         ends = range(_ACKNOWLEDGEMENT_SIZE, len(acknowledgements) + 1, _ACKNOWLEDGEMENT_SIZE)
-        for connection, successor, end in zip(connections, [*connections[1:], None], ends, strict=True):
-            if connection is not successor:
-                connection.write(acknowledgements[start:end])
+        for output, successor, end in zip(outputs, [*outputs[1:], None], ends, strict=True):
+            if output is not successor:
+                output.write(acknowledgements[start:end])
                 start = end
         self.live_cpu_s += (time.thread_time() - cpu_s) * (kind == StreamKind.LIVE)
 
@@ -422,7 +422,9 @@ def _refuse_batches(
     """`messages` are batches or their acknowledgements, which start with the same fields."""
     batch_ids = (ACKNOWLEDGEMENT.unpack_from(message)[3] for message in messages)
     delay_ms = round(delay_s * 1000)
-    connection.write(b"".join([encode_control(Refusal(item, cause, delay_ms, text, clock)) for item in batch_ids]))
+    connection.output.write(
+        b"".join([encode_control(Refusal(item, cause, delay_ms, text, clock)) for item in batch_ids])
+    )
     metrics.REFUSED_BATCHES.labels(cause if clock is None else f"clock_{clock}").inc(len(messages))
 
 

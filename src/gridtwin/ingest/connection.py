@@ -40,12 +40,47 @@ class ConnectionOwner(Protocol):
     def handle_disconnection(self, connection: "GatewayConnection") -> None: ...
 
 
-def _discard_message(message: bytes) -> None:
-    """Replaces `transport.write` once the connection is closing."""
+class _ClosedTransport(asyncio.WriteTransport):
+    def write(self, data: object) -> None:
+        pass
+
+
+_CLOSED_TRANSPORT = _ClosedTransport()
 
 
 class GatewayConnection(asyncio.Protocol):
-    """`data_received` may get a view of a buffer that is reused afterwards."""
+    __slots__ = (
+        "_abort_timer",
+        "_add_batch",
+        "_add_whole_batch",
+        "_connections",
+        "_deferred_messages",
+        "_is_paused",
+        "_is_write_blocked",
+        "_on_authenticated",
+        "_owner",
+        "_penalty_time_s",
+        "_resume_time_s",
+        "_resume_timer",
+        "_splitter",
+        "_transport",
+        "active_s",
+        "backlog_reading_count",
+        "channel",
+        "gateway_connections",
+        "gateway_index",
+        "is_closing",
+        "judged_until_us",
+        "move_interval_s",
+        "next_move_s",
+        "output",
+        "permission_time_us",
+        "principal",
+        "proves_clock",
+        "unproven_period_s",
+        "verified_lead_us",
+        "welcome_time_us",
+    )
 
     def __init__(
         self, owner: ConnectionOwner, connections: set["GatewayConnection"], on_authenticated: Callable[[], None]
@@ -66,7 +101,8 @@ class GatewayConnection(asyncio.Protocol):
         """Roughly when the last live batch arrived."""
         self.next_move_s, self.move_interval_s = math.inf, 1.0
         """When the gateway may get a Move; never, unless its Hello accepts them."""
-        self.write: Callable[[bytes], None] = _discard_message
+        self.output: asyncio.WriteTransport = _CLOSED_TRANSPORT
+        """It discards what is written once the connection is closing."""
         self.is_closing = False
         self._owner = owner
         self._on_authenticated = on_authenticated
@@ -83,8 +119,7 @@ class GatewayConnection(asyncio.Protocol):
         self._is_paused = False
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
-        self.write = self._transport.write
+        self.output = self._transport = cast(asyncio.Transport, transport)
         self._connections.add(self)
         self._abort_timer = asyncio.get_running_loop().call_later(HELLO_TIMEOUT_S, self._transport.abort)
 
@@ -95,7 +130,6 @@ class GatewayConnection(asyncio.Protocol):
         self._owner.handle_disconnection(self)
 
     def data_received(self, data: bytes) -> None:
-        data = bytes(data)
         size = len(data)
         if size >= HEADER_SIZE and self._add_whole_batch and _unpack_size_and_tag(data) == (size, _BATCH_TAG):
             self._add_whole_batch(self, data)
@@ -138,7 +172,7 @@ class GatewayConnection(asyncio.Protocol):
         return int(self._transport.get_extra_info("silence_s", 0.0) * 1e6)
 
     def send_control(self, message: wire.Control) -> None:
-        self.write(wire.encode_control(message))
+        self.output.write(wire.encode_control(message))
 
     def fail(self, error: GridtwinError) -> None:
         retry_after_s = error.retry_after_s if isinstance(error, UnavailableError) else 1.0
@@ -159,7 +193,7 @@ class GatewayConnection(asyncio.Protocol):
 
     def _stop_handling(self) -> None:
         self.is_closing = True
-        self.write = _discard_message
+        self.output = _CLOSED_TRANSPORT
         self._add_batch = self._add_whole_batch = None
         if self._resume_timer is not None:
             self._resume_timer.cancel()

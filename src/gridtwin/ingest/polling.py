@@ -1,11 +1,13 @@
 """Gateway sockets that are read together once per group commit, outside the event loop's own polling.
 
 A batch is of no use before its group commit, so waking for each costs CPU and gains nothing. A round is also cut into
-slices, so that no amount of input delays frame requests and replication. See journal/gateway-port.md.
+slices, so that no amount of input delays frame requests and replication. Most of Python's time for a batch is cache
+misses, so a batch touches few objects, and system calls are made in series. See journal/gateway-port.md.
 """
 
 import asyncio
 import functools
+import os
 import select
 import socket
 import time
@@ -19,7 +21,10 @@ from gridtwin.protocol.gateway_tls import has_handshake_backlog
 from gridtwin.runtime.config import Address
 from gridtwin.runtime.connection_limits import ConnectionLimiter, compute_connection_limit
 
+FIRST_READ_SIZE = 1 << 15
 READ_SIZE = 1 << 19
+"""For the rest, if the first read was full."""
+SERIES_LENGTH = 64
 BULK_READ_SIZE = 1 << 17
 SLICE_S = 0.001
 MAX_WRITE_BUFFER_BYTES = 1 << 16
@@ -33,8 +38,6 @@ MAX_RUNNING_GAP_S = 0.5
 MAX_UNAUTHENTICATED_COUNT = 4096
 """In a reconnection storm, a node has fewer handshakes open than its shard has gateways."""
 
-_POLLOUT = select.POLLOUT
-
 logger = structlog.get_logger()
 
 
@@ -46,22 +49,17 @@ class PolledTransport(asyncio.Transport):
         "_is_closing",
         "_is_writing_paused",
         "_poller",
-        "_send",
         "_socket",
         "_unsent",
-        "handle_data",
+        "_write_descriptor",
         "is_reading_enabled",
         "protocol",
-        "receive_into",
     )
 
     def __init__(self, poller: "SocketPoller", connection: socket.socket, protocol: asyncio.Protocol) -> None:
         super().__init__()
-        self.receive_into = connection.recv_into
         self.protocol = protocol
-        self.handle_data: Callable[[Any], None] = protocol.data_received
-        """It gets a view of the poller's buffer, and copies what it keeps."""
-        self._send: Callable[[bytes], int] | None = connection.send
+        self._write_descriptor: int | None = connection.fileno()
         """None while a write must not go to the socket at once."""
         self.is_reading_enabled = True
         self._poller = poller
@@ -72,9 +70,9 @@ class PolledTransport(asyncio.Transport):
         self._is_closed = False
 
     def write(self, data: Any) -> None:
-        if self._send is not None:
+        if self._write_descriptor is not None:
             try:
-                size = self._send(data)
+                size = os.write(self._write_descriptor, data)
             except BlockingIOError:
                 size = 0
             except OSError as error:
@@ -87,13 +85,27 @@ class PolledTransport(asyncio.Transport):
             self._unsent += data
             self._update_state()
 
+    def handle_events(self, events: int) -> bool:
+        """Handle all but input, and return whether the socket is to be read."""
+        if events & select.POLLOUT:
+            self._send_unsent()
+        if not self.is_reading_enabled and events & (select.POLLERR | select.POLLHUP):
+            self.abort()
+        return self.is_reading_enabled
+
+    def read_remainder(self) -> bytes:
+        try:
+            return self._socket.recv(READ_SIZE)
+        except OSError:  # The next round finds a failure again.
+            return b""
+
     def get_extra_info(self, name: str, default: Any = None) -> Any:
         """With "silence_s", return a time that has certainly passed since the arrival of all data that was read."""
         if name != "silence_s":
             return default
         return min(read_silence_s(self._socket), self._poller.measure_running_s())
 
-    def send_unsent(self) -> None:
+    def _send_unsent(self) -> None:
         try:
             del self._unsent[: self._socket.send(self._unsent)]
         except BlockingIOError:
@@ -123,7 +135,7 @@ class PolledTransport(asyncio.Transport):
     def finish(self, error: Exception | None) -> None:
         if not self._is_closed:
             self._is_closed = self._is_closing = True
-            self.is_reading_enabled, self._send = False, None
+            self.is_reading_enabled, self._write_descriptor = False, None
             self._poller.remove_socket(self._socket)
             asyncio.get_running_loop().call_soon(self.protocol.connection_lost, error)
 
@@ -132,7 +144,7 @@ class PolledTransport(asyncio.Transport):
             self.finish(None)
         if self._is_closed:
             return
-        self._send = None if self._unsent or self._is_closing else self._socket.send
+        self._write_descriptor = None if self._unsent or self._is_closing else self._socket.fileno()
         events = (select.POLLIN if self.is_reading_enabled else 0) | (select.POLLOUT if self._unsent else 0)
         self._poller.selector.modify(self._socket, events)
         if self._is_writing_paused != (len(self._unsent) > MAX_WRITE_BUFFER_BYTES):
@@ -158,7 +170,6 @@ class SocketPoller:
         self._resumed_s = self._running_s = time.monotonic()
         self.cpu_s = 0.0
         """A running total for `read_sockets`."""
-        self._buffer = memoryview(bytearray(READ_SIZE))
         family, *_, socket_address = socket.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)[0]
         self._listener = socket.create_server(socket_address, family=family, backlog=LISTEN_BACKLOG)
         self._listener.setblocking(False)
@@ -191,46 +202,52 @@ class SocketPoller:
             self.selector.close()
 
     async def read_sockets(self, scheduled_s: float) -> None:
-        transports, buffer, get_time_s = self._transports, self._buffer, time.monotonic
+        get_time_s, is_bulk = time.monotonic, False
         slice_end_s, cpu_s = get_time_s() + SLICE_S, time.thread_time()
-        is_bulk = can_accept = False
         self.measure_running_s()
         ready = self.selector.poll(0)
-        for descriptor, events in ready:
-            transport = transports.get(descriptor)
-            if transport is None:
-                can_accept |= descriptor == self._listener.fileno()
-                continue
-            if events & _POLLOUT:
-                transport.send_unsent()
-            if not transport.is_reading_enabled:
-                if events & (select.POLLERR | select.POLLHUP):
-                    transport.abort()
-                continue
-            try:
-                size = transport.receive_into(buffer)
-                if size:
-                    transport.handle_data(buffer[:size])
-                    if size >= BULK_READ_SIZE:
-                        is_bulk = True
-                else:
-                    transport.close()
-            except BlockingIOError:
-                continue
-            except Exception as error:
-                if not isinstance(error, OSError):
+        can_accept = (self._listener.fileno(), select.POLLIN) in ready
+        for start in range(0, len(ready), SERIES_LENGTH):
+            for transport, data in self._read_series(ready[start : start + SERIES_LENGTH]):
+                if len(data) == FIRST_READ_SIZE:
+                    data += transport.read_remainder()
+                    is_bulk |= len(data) >= BULK_READ_SIZE
+                try:
+                    transport.protocol.data_received(data)
+                except Exception as error:
                     logger.exception("gateway_connection_failed")
-                transport.finish(error)
-            if get_time_s() > slice_end_s:
-                self.cpu_s += time.thread_time() - cpu_s
-                await asyncio.sleep(0)
-                self.measure_running_s()
-                slice_end_s, cpu_s = get_time_s() + SLICE_S, time.thread_time()
+                    transport.finish(error)
+                if get_time_s() > slice_end_s:
+                    self.cpu_s += time.thread_time() - cpu_s
+                    await asyncio.sleep(0)
+                    self.measure_running_s()
+                    slice_end_s, cpu_s = get_time_s() + SLICE_S, time.thread_time()
         self.cpu_s += time.thread_time() - cpu_s
         if can_accept:  # Last, so that no descriptor of this round is reused within it.
             is_slow = self._uses_tls and (get_time_s() - scheduled_s > SLOW_ROUND_S or has_handshake_backlog())
             self._accept_connections(SLOW_ACCEPT_BATCH_SIZE if is_slow else ACCEPT_BATCH_SIZE)
         self.had_input, self.had_bulk_input = bool(ready), is_bulk
+
+    def _read_series(self, ready: list[tuple[int, int]]) -> list[tuple[PolledTransport, bytes]]:
+        """Return the input of the `ready` descriptors. A protocol can thus get data after it has closed or paused."""
+        get_transport, received = self._transports.get, []
+        readable = [
+            (transport, descriptor)
+            for descriptor, events in ready
+            if (transport := get_transport(descriptor)) is not None
+            and ((events == select.POLLIN and transport.is_reading_enabled) or transport.handle_events(events))
+        ]
+        for transport, descriptor in readable:
+            try:
+                if data := os.read(descriptor, FIRST_READ_SIZE):
+                    received.append((transport, data))
+                else:
+                    transport.close()
+            except BlockingIOError:
+                continue
+            except OSError as error:
+                transport.finish(error)
+        return received
 
     def _accept_connections(self, max_count: int) -> None:
         for _ in range(max_count):

@@ -82,5 +82,5 @@ def _send_moves(connections: Iterable[GatewayConnection], move: wire.Move, count
             connection.move_interval_s = 1.0
         connection.next_move_s = now_s + connection.move_interval_s
         connection.move_interval_s = min(2 * connection.move_interval_s, MAX_MOVE_INTERVAL_S)
-        connection.write(message)
+        connection.output.write(message)
         metrics.MOVES.inc()

@@ -7,7 +7,6 @@ they run in threads, since OpenSSL releases the GIL. See journal/gateway-port.md
 import asyncio
 import os
 import ssl
-import threading
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, cast
 
@@ -16,8 +15,6 @@ MAX_HANDSHAKE_BYTES = 1 << 20
 OPTIONAL_HANDSHAKE_INTERVAL_S = 0.03
 
 HANDSHAKE_THREAD_COUNT = min(4, os.cpu_count() or 1)
-
-_BUFFER_SIZE = 32 * MAX_RECORD_SIZE
 
 _handshake_executor = ThreadPoolExecutor(HANDSHAKE_THREAD_COUNT, "tls-handshake")
 _unfinished_steps: set[Future[bool]] = set()
@@ -37,27 +34,16 @@ def has_handshake_backlog() -> bool:
     return len(_unfinished_steps) > HANDSHAKE_THREAD_COUNT
 
 
-class _ThreadBuffer(threading.local):
-    def __init__(self) -> None:
-        self.view = memoryview(bytearray(_BUFFER_SIZE))
-
-
-_buffer = _ThreadBuffer()
-
-
 class TlsLayer(asyncio.Protocol, asyncio.Transport):
     """Is the protocol of a TCP transport, and the transport of `protocol`.
 
     `protocol.connection_made` is called at once, and what it writes is sent after the handshake. A TLS error reaches
     it through `connection_lost`. Closing sends no TLS alert: every gateway message carries its own size.
-    `data_received` may get a view of a buffer that is reused afterwards.
     """
 
     __slots__ = (
-        "_decrypt",
         "_early_input",
         "_early_output",
-        "_encrypt",
         "_error",
         "_handshake_bytes",
         "_incoming",
@@ -66,9 +52,9 @@ class TlsLayer(asyncio.Protocol, asyncio.Transport):
         "_is_step_running",
         "_outgoing",
         "_protocol",
+        "_records",
         "_session",
         "_transport",
-        "_view",
     )
 
     def __init__(self, protocol: asyncio.Protocol, context: ssl.SSLContext, server_hostname: str | None = None) -> None:
@@ -77,9 +63,8 @@ class TlsLayer(asyncio.Protocol, asyncio.Transport):
         self._protocol = protocol
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._session = context.wrap_bio(self._incoming, self._outgoing, server_hostname is None, server_hostname)
-        # SSLObject only forwards these two calls, which would cost a frame and a cache miss for each batch.
-        session: Any = getattr(self._session, "_sslobj", self._session)
-        self._decrypt, self._encrypt = session.read, session.write
+        self._records: Any = getattr(self._session, "_sslobj", self._session)
+        """SSLObject only forwards `read` and `write`, which would cost a frame and a cache miss for each batch."""
         self._is_established = False
         self._is_step_running = False
         self._is_aborted = False
@@ -87,7 +72,6 @@ class TlsLayer(asyncio.Protocol, asyncio.Transport):
         self._early_output: list[bytes] = []
         self._handshake_bytes = 0
         self._error: Exception | None = None
-        self._view = _buffer.view
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -107,35 +91,30 @@ class TlsLayer(asyncio.Protocol, asyncio.Transport):
 
     def data_received(self, data: bytes) -> None:
         if not self._is_established:
-            self._receive_handshake(bytes(data))
+            self._receive_handshake(data)
             return
-        incoming, view, read = self._incoming, self._view, self._decrypt
+        incoming, records = self._incoming, []
         incoming.write(data)
-        size = 0
         try:
             while incoming.pending:
-                record_size = read(MAX_RECORD_SIZE, view[size:] if size else view)
-                if not record_size:  # The peer has sent its closing alert.
+                if not (record := self._records.read(MAX_RECORD_SIZE)):  # The peer has sent its closing alert.
                     self._transport.close()
                     break
-                size += record_size
-                if size > _BUFFER_SIZE - MAX_RECORD_SIZE:
-                    self._protocol.data_received(view[:size].tobytes())
-                    size = 0
+                records.append(record)
         except ssl.SSLWantReadError:
             pass
         except ssl.SSLError as error:
             self._fail(error)
             return
-        if size:
-            self._protocol.data_received(view[:size].tobytes())
+        if records:
+            self._protocol.data_received(b"".join(records))
 
     def write(self, data: Any) -> None:
         if not self._is_established:
             self._early_output.append(data)
         elif data:
             try:
-                self._encrypt(data)
+                self._records.write(data)
             except ssl.SSLError as error:
                 self._fail(error)
             else:
