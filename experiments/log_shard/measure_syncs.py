@@ -11,9 +11,9 @@ from pathlib import Path
 
 import numpy as np
 
-WRITE_COUNT = 150
-WRITE_BYTES = 88 << 10
-INTERVAL_S = 0.005
+WRITE_COUNT = 100
+WRITE_BYTES = 440 << 10
+INTERVAL_S = 0.02
 
 
 def read_device_counters(device):
@@ -25,7 +25,8 @@ def read_device_counters(device):
 def measure_variant(path, device, variant):
     buffer = mmap.mmap(-1, WRITE_BYTES)
     buffer.write(os.urandom(WRITE_BYTES))
-    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_DIRECT | os.O_DSYNC * (variant != "unsynced"))
+    flags = os.O_DIRECT * (variant != "buffered") | os.O_DSYNC * (variant != "unsynced")
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | flags)
     if variant == "allocated":
         os.posix_fallocate(descriptor, 0, WRITE_COUNT * WRITE_BYTES)
     if variant == "prewritten":
@@ -44,10 +45,10 @@ def measure_variant(path, device, variant):
     path.unlink()
     print(
         f"{variant:10} {writes - flushes:.1f} writes, {flushes:.1f} flushes, {size - WRITE_BYTES:.0f} more bytes, "
-        f"{1e3 * np.median(latencies_s):.2f} ms, {1e6 * cpu_s / WRITE_COUNT:.0f} µs of CPU"
+        f"p50 and p95 {np.percentile(latencies_s, [50, 95]).round(4) * 1e3} ms, {1e6 * cpu_s / WRITE_COUNT:.0f} µs of CPU"
     )
 
 
 if __name__ == "__main__":
-    for name in 2 * ("growing", "allocated", "prewritten", "unsynced"):
+    for name in 2 * ("growing", "allocated", "prewritten", "buffered", "unsynced"):
         measure_variant(Path(sys.argv[1]) / "syncs", sys.argv[2], name)
