@@ -45,7 +45,8 @@ def measure_variant(path, device, variant):
     path.unlink()
     print(
         f"{variant:10} {writes - flushes:.1f} writes, {flushes:.1f} flushes, {size - WRITE_BYTES:.0f} more bytes, "
-        f"p50 and p95 {np.percentile(latencies_s, [50, 95]).round(4) * 1e3} ms, {1e6 * cpu_s / WRITE_COUNT:.0f} µs of CPU"
+        f"p50 and p95 {np.percentile(latencies_s, [50, 95]).round(4) * 1e3} ms, "
+        f"{1e6 * cpu_s / WRITE_COUNT:.0f} µs of CPU"
     )
 
 

@@ -152,3 +152,19 @@ async def test_replay_entries_of_one_turn_share_a_write(tmp_path):
     assert await synced.get() == 5
     writer.close()
     store.close()
+
+
+def test_only_the_live_segments_of_a_scanned_store_use_the_page_cache_and_all_are_synced(tmp_path, monkeypatch):
+    store, open_file, flags = SegmentStore(tmp_path), os.open, {}
+
+    def record_flags(path, file_flags, *arguments):
+        flags.setdefault(os.path.basename(path), file_flags & (os.O_DIRECT | os.O_DSYNC))
+        return open_file(path, file_flags, *arguments)
+
+    monkeypatch.setattr(os, "open", record_flags)
+    for stream_id, store.caches_live_entries in ((4, False), (8, True), (9, True)):
+        store.write_entries([entry := Entry(stream_id, 0, 1, 2, b"reading", True)])
+        assert store.read_entry(stream_id, 0) == entry
+    store.close()
+    direct = os.O_DIRECT | os.O_DSYNC
+    assert [value for name, value in flags.items() if name.endswith(".seg")] == [direct, os.O_DSYNC, direct]

@@ -12,7 +12,6 @@ import numpy as np
 
 from gridtwin.arrays import Int64Array
 from gridtwin.compaction.reader import RowSelection, expand_payloads
-from gridtwin.history.recent_entries import RingReader
 from gridtwin.log.archive import Archive
 from gridtwin.log.catalog import Catalog
 from gridtwin.log.cuts import CutTracker
@@ -47,14 +46,11 @@ def prefetch_ranges(descriptor: int, ranges: Sequence[tuple[int, int]]) -> Itera
 class LogView(SegmentStore):
     """Only the reading methods of SegmentStore may be called. The log node supplies the index of its open segments."""
 
-    def __init__(
-        self, directory: Path, codec: SegmentCodec, archive: Archive | None, ring: RingReader | None = None
-    ) -> None:
+    def __init__(self, directory: Path, codec: SegmentCodec, archive: Archive | None) -> None:
         # The base constructor would delete the log node's temporary files.
         self.directory = directory
         self.codec = codec
         self.archive = archive
-        self._ring = ring
         self.damaged_segments = set()
         self.catalog = Catalog(directory / "catalog.sqlite")
         self._lock = threading.Lock()
@@ -98,23 +94,6 @@ class LogView(SegmentStore):
                 ]
         return self.read_segment(segment, indexes, areas)
 
-    def _read_file(self, segment: Segment, indexes: Sequence[int], areas: Sequence[int] | None) -> Iterator[Entry]:
-        if self._ring is None or segment.format != SegmentFormat.RAW:
-            yield from super()._read_file(segment, indexes, areas)
-            return
-        missing_indexes: list[int] = []
-        for index in indexes:
-            if (payload := self._ring.read_payload(segment.stream_id, index)) is None:
-                missing_indexes.append(index)
-                continue
-            if missing_indexes:
-                yield from super()._read_file(segment, missing_indexes, areas)
-                missing_indexes = []
-            location, is_first = segment.locations[index - segment.first_index], index == segment.first_index
-            yield Entry(segment.stream_id, index, location.min_event_us, location.max_event_us, payload, is_first)
-        if missing_indexes:
-            yield from super()._read_file(segment, missing_indexes, areas)
-
     def open_raw_file(self, segment: Segment) -> IO[bytes]:
         """Raises FileNotFoundError if the segment has been compacted or archived."""
         try:
@@ -137,6 +116,5 @@ class LogView(SegmentStore):
             return
         with contextlib.suppress(OSError), self.open_raw_file(segment) as file:
             for index in indexes:
-                if self._ring is None or not self._ring.has_entry(segment.stream_id, index):
-                    location = segment.locations[index - segment.first_index]
-                    _prefetch_range(file.fileno(), location.offset, get_record_bytes(location.payload_bytes))
+                location = segment.locations[index - segment.first_index]
+                _prefetch_range(file.fileno(), location.offset, get_record_bytes(location.payload_bytes))

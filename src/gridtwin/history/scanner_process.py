@@ -5,7 +5,6 @@ import math
 import msgspec
 
 from gridtwin.history.messages import AnyScan
-from gridtwin.history.recent_entries import RingLocation, RingWriter
 from gridtwin.log.segment import Segment
 from gridtwin.model.storage import ModelLocation
 from gridtwin.protocol.operator import ErrorDetail
@@ -14,9 +13,6 @@ from gridtwin.runtime.jobs import HANG_TIMEOUT_S, JobProcess
 from gridtwin.runtime.launcher import get_module_command
 
 SCAN_TIMEOUT_S = 120.0
-RING_SEGMENT_COUNT = 3
-"""A segment is indexed once it is sealed, and each replica fills one."""
-MAX_RING_BYTES = 256 << 20
 
 
 class ScannerSettings(msgspec.Struct):
@@ -29,7 +25,6 @@ class ScanJob(msgspec.Struct):
     scan: AnyScan
     open_segments: list[Segment]
     model: ModelLocation | None = None
-    recent_entries: list[RingLocation] = []
     budget_bytes_per_s: float = math.inf
 
 
@@ -43,17 +38,14 @@ class ScanResult(msgspec.Struct):
 
 class ScannerProcess:
     def __init__(self, settings: ScannerSettings) -> None:
-        self.ring = RingWriter(min(RING_SEGMENT_COUNT * settings.log.segment_bytes, MAX_RING_BYTES))
-        arguments = msgspec.json.encode(settings).decode(), str(self.ring.descriptor)
         uses_s3 = any(location.startswith("s3://") for location in settings.log.archive_locations)
         self._process = JobProcess(
             "history scanner",
-            get_module_command("gridtwin.history.scanner", *arguments),
+            get_module_command("gridtwin.history.scanner", msgspec.json.encode(settings).decode()),
             SCAN_TIMEOUT_S,
             max_sleep_s=SCAN_TIMEOUT_S if uses_s3 else HANG_TIMEOUT_S,
             # A table's arrays span all shards, and each area that a scan writes would fill huge pages of its own.
             environment={"NUMPY_MADVISE_HUGEPAGE": "0"},
-            descriptors=[self.ring.descriptor],
         )
 
     async def run_job(self, job: ScanJob) -> ScanResult:
@@ -61,4 +53,3 @@ class ScannerProcess:
 
     def close(self) -> None:
         self._process.stop()
-        self.ring.close()

@@ -42,7 +42,6 @@ class ShardHistory:
         server.register(messages.ScanBreakerChanges, self._run_scan)
         server.register(messages.ScanBreakerRuns, self._run_scan)
         server.register(messages.IndexSegments, lambda scan: None if self._lock.locked() else self._run_scan(scan))
-        self._replica.add_listener(lambda entry: self._process.ring.add_entry(entry) if self._process else None)
         try:
             while True:
                 await asyncio.sleep(IDLE_TIMEOUT_S / 4)
@@ -86,9 +85,8 @@ class ShardHistory:
         if self._process is None:
             settings = ScannerSettings(str(store.directory), self._replica.shard, config.log)
             self._process = ScannerProcess(settings)
-        job = ScanJob(
-            scan, store.list_open_segments(), model, list(self._process.ring.locations), store.budget.bytes_per_s
-        )
+            store.caches_live_entries = True
+        job = ScanJob(scan, store.list_open_segments(), model, store.budget.bytes_per_s)
         try:
             return await self._process.run_job(job)
         except BaseException:
@@ -107,4 +105,4 @@ class ShardHistory:
     def _stop_process(self) -> None:
         if self._process is not None:
             self._process.close()
-            self._process = None
+            self._process, self._replica.store.caches_live_entries = None, False

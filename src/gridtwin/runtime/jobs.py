@@ -81,11 +81,10 @@ class JobProcess:
         *,
         max_sleep_s: float = HANG_TIMEOUT_S,
         environment: Mapping[str, str] | None = None,
-        descriptors: Sequence[int] = (),
     ) -> None:
         """`command` calls `serve_jobs`. `max_sleep_s` is for how long a job may wait without the CPU or a disk."""
         self._name, self._command, self._timeout_s, self._max_sleep_s = name, command, timeout_s, max_sleep_s
-        self._environment, self._descriptors = environment or {}, descriptors
+        self._environment = environment or {}
         self._child: tuple[subprocess.Popen[bytes], socket.socket] | None = None
 
     @property
@@ -129,7 +128,6 @@ class JobProcess:
                 bind_to_parent(self._command),
                 stdin=child_end.fileno(),
                 env={**os.environ, **self._environment},
-                pass_fds=self._descriptors,
             )
         return process, connection
 
