@@ -61,7 +61,8 @@ def main():
         count = int(generator.integers(len(times_us) // 2, len(times_us)))
         time_us = int(generator.integers(times_us[len(times_us) // 4], times_us[count]))
         counts = {segment.stream_id: np.full(len(areas), 1 << 30) for segment in segments}
-        view.resolve_cuts = lambda *_, counts=counts | {stream_id: np.full(len(areas), count)}: counts
+        counts[stream_id][:] = count
+        view.resolve_cuts = lambda *_, counts=counts: counts
         start_s = time.process_time()
         table = tables.read_past_table(layout, view, cache, dict.fromkeys(areas, b""), time_us)
         columns = table.build_columns(areas, time_us)
