@@ -13,6 +13,7 @@ from gridtwin.cli.shards import parse_areas
 from gridtwin.cluster.layout import Layout
 from gridtwin.cluster.placement import place_added_shards, place_nodes
 from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.ingest.departures import Departures
 from gridtwin.ingest.moved_areas import AreaCopier, read_headers
 from gridtwin.log.entries import Entry
 from gridtwin.log.head.manifest import Manifest, PartRef
@@ -141,6 +142,15 @@ def test_a_backfill_has_each_batch_of_the_moving_areas_in_entries_of_a_short_spa
     for _, copy in copies:
         copied_us = read_headers(copy.payload, list_batch_offsets(copy.payload))["base_time_us"]
         assert (copy.min_event_us, copy.max_event_us) == (copied_us.min(), copied_us.max())
+
+
+def test_gateways_leave_gradually_and_one_that_returns_stays_ever_longer():
+    departures = Departures()
+    departures.set_connected_keys(range(30))
+    assert [len(departures.select_due(0.0)) for _ in range(3)] == [25, 5, 0]
+    for start_s, end_s in ((0.0, 10.0), (10.0, 30.0), (30.0, 70.0)):
+        assert [departures.accept_hello(7, start_s) for _ in range(3)] == [False, True, True]
+        assert (departures.select_due(end_s - 1), departures.select_due(end_s)) == ([], [7])
 
 
 def create_cuts(shards=()):
