@@ -8,8 +8,10 @@ import signal
 import sys
 
 import numpy as np
+from msgspec.structs import replace
 
 from gridtwin.client.operator import OperatorClient
+from gridtwin.cluster.control import fetch_statuses
 from gridtwin.cluster.initialization import get_profile_path, initialize_cluster
 from gridtwin.cluster.layout import Layout
 from gridtwin.cluster.supervisor import Supervisor
@@ -17,8 +19,11 @@ from gridtwin.model.sensors import Position, SensorKind
 from gridtwin.model.state import Label
 from gridtwin.model.times import get_system_time_us, parse_time
 from gridtwin.runtime.config import EstimationConfig
+from gridtwin.runtime.config_file import load_config
+from gridtwin.runtime.profile import load_gateway_profiles, save_gateway_profiles
 from tests.cluster.test_incarnations import require_command
 from tests.polling import TIMEOUT_S
+from tests.proxy import TcpProxy
 from tests.rollout.support import SteadyField, run_command, wait_until
 from tests.rollout.test_moved_gateways import list_sensor_rows
 
@@ -52,8 +57,23 @@ async def kill_command_at(text, *arguments):
     await process.wait()
 
 
+@contextlib.asynccontextmanager
+async def proxy_gateway(path, gateway_id):
+    """The gateway dials only a port that leads to its first shard."""
+    profiles = load_gateway_profiles(profile_path := get_profile_path(path, "gateways"))
+    async with TcpProxy(*profiles[gateway_id].addresses) as proxy:
+        profiles[gateway_id] = replace(profiles[gateway_id], addresses=(proxy.address,))
+        save_gateway_profiles(profiles, profile_path)
+        yield
+
+
+async def has_gateways(path, name_prefix):
+    statuses = [item for item in await fetch_statuses(load_config(path)) if item.name.startswith(name_prefix)]
+    return any(item.process and item.process.details["ingest"]["written_reading_count"] for item in statuses)
+
+
 class Observer:
-    """Gateway 0, in area 0, reports its breakers only through this, so that a move must carry their reports."""
+    """Records what gateway 0, in area 0, sends of one sensor, and what a client is told."""
 
     def __init__(self, system, field, client):
         self.system, self.field, self.client = system, field, client
@@ -143,10 +163,17 @@ async def check_first_versions(client, version):
 
 
 async def test_a_move_survives_a_kill_at_each_step(small_system, tmp_path):
-    settings = {"estimation": EstimationConfig(version_interval_ms=200.0), "tls": "always"}
+    settings = {
+        "estimation": EstimationConfig(version_interval_ms=200.0),
+        "tls": "always",
+        "public_hosts": ("127.0.0.2",),
+    }
     path = initialize_cluster(tmp_path / "cluster", small_system, LAYOUT, **settings)
     field = SteadyField(small_system, path, tmp_path / "spools")
-    async with OperatorClient(get_profile_path(path, "operator"), timeout_s=TIMEOUT_S) as client:
+    async with (
+        OperatorClient(get_profile_path(path, "operator"), timeout_s=TIMEOUT_S) as client,
+        proxy_gateway(path, proxied_id := small_system.sensors.gateway_id[-1].decode()),
+    ):
         with Supervisor(path) as supervisor:
             await asyncio.to_thread(supervisor.wait_until_ready)
             async with field.run():
@@ -176,6 +203,8 @@ async def test_a_move_survives_a_kill_at_each_step(small_system, tmp_path):
                 assert [item[0] for item in overrides] == [breaker_id, kept_id]
                 assert await observer.list_overrides() == overrides
 
+                await wait_until(lambda: has_gateways(path, "log-2-"))
+
                 # A replay revises the time before the move, and an operation spans it.
                 first_version, first_us, _ = observer.answers[0]
                 observer.send_probe(first_us - 3)
@@ -189,6 +218,7 @@ async def test_a_move_survives_a_kill_at_each_step(small_system, tmp_path):
                     (operated_id, "closed"),
                 ]
 
+                await field.clients[proxied_id].drain(TIMEOUT_S)
                 await require_command("shards", "move", path, "--areas", "0", "--to", "0")
                 await observer.record_answers()
                 assert await observer.list_overrides() == overrides

@@ -19,7 +19,7 @@ from gridtwin.log.entries import Entry
 from gridtwin.log.head.manifest import Manifest, PartRef
 from gridtwin.log.head.version_cuts import VersionCuts
 from gridtwin.model.catalog import PointCatalog
-from gridtwin.model.shard_map import PENDING_US, create_initial_map
+from gridtwin.model.shard_map import PENDING_US, choose_block_count, create_initial_map
 from gridtwin.model.storage import load_system, save_system
 from gridtwin.pipeline.frames import FrameFetcher
 from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE
@@ -39,15 +39,20 @@ MOVING = INITIAL.begin_moves({0: 3})
 MOVED = MOVING.finish_moves(START_US)
 
 
-@pytest.mark.parametrize(("shard_count", "group_size"), [(1, None), (7, None), (40, None), (3, 4), (4, 4)])
-def test_the_map_of_an_earlier_release_is_the_modulo(shard_count, group_size):
-    assert create_initial_map(300, shard_count, group_size).area_shards == tuple(np.arange(300) % shard_count)
+@pytest.mark.parametrize("shard_count", [1, 7, 40])
+def test_the_map_of_an_earlier_release_is_the_modulo(shard_count):
+    assert create_initial_map(300, shard_count).area_shards == tuple(np.arange(300) % shard_count)
 
 
-@pytest.mark.parametrize(("area_count", "shard_count"), [(3000, 40), (300, 6), (7, 7), (10, 9)])
-def test_groups_divide_the_areas_evenly(area_count, shard_count):
-    counts = np.bincount(create_initial_map(area_count, shard_count, 4).area_shards)
-    assert (len(counts), np.ptp(counts) <= 1) == (shard_count, True)
+@pytest.mark.parametrize(
+    ("area_count", "shard_count", "worker_count"), [(3000, 40, 76), (300, 25, 16), (300, 6, 8), (10, 9, 1)]
+)
+def test_a_new_cluster_has_even_shards_and_few_for_each_worker(area_count, shard_count, worker_count):
+    shards = create_initial_map(
+        area_count, shard_count, choose_block_count(area_count, shard_count, worker_count)
+    ).shard
+    assert np.ptp(np.bincount(shards, minlength=shard_count)) <= 1
+    assert count_frame_requests(shards, np.arange(area_count) * worker_count // area_count) <= 9 * worker_count
 
 
 def test_a_move_divides_the_event_times_of_its_area(small_system, tmp_path):
@@ -191,7 +196,7 @@ def test_the_suggested_map_is_balanced_and_needs_few_requests(
     workers, shards = (np.arange(area_count) * worker_count // area_count).tolist(), range(shard_counts[1])
     final = suggest_shards(present, loads, workers, shards)
     assert max(compute_shard_loads(final, loads, shards).values()) <= 1.051 * loads.sum() / len(shards)
-    assert count_frame_requests(final, workers) <= 5 * worker_count
+    assert count_frame_requests(final, workers) <= min(shard_counts[0] + 1, 10) * worker_count
     assert loads[np.not_equal(final, present)].sum() <= max_moved_share * loads.sum()
     assert suggest_shards(final, loads, workers, shards) == final
     for _ in range(8):

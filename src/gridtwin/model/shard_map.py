@@ -9,8 +9,8 @@ import numpy as np
 
 from gridtwin.arrays import IndexArray, Int64Array
 
-SHARD_GROUP_SIZE = 4
-"""A worker reads about this many shards. Fewer would leave a storm front to too few, and more cost frame requests."""
+SHARDS_PER_WORKER = 8
+"""With fewer, a storm front loads too few shards. Each further one costs a frame request for every version."""
 PENDING_US = 2**62
 """The `start_us` of a placement to which an area is being moved."""
 
@@ -101,13 +101,17 @@ class ShardMap:
 
 
 @functools.cache
-def create_initial_map(area_count: int, shard_count: int, group_size: int | None = None) -> ShardMap:
-    """Divide the shards into groups of at most `group_size`, and the areas into one contiguous range for each group.
+def create_initial_map(area_count: int, shard_count: int, block_count: int | None = None) -> ShardMap:
+    """Divide the areas into `block_count` equal ranges, and put block b on shard b % `shard_count`.
 
-    Within a group, consecutive areas go to consecutive shards. With one group, area a is on shard a % shard_count.
+    By default each area is a block, as in every cluster of release 0.4.0 or earlier.
     """
-    group_count = -(-shard_count // (group_size or shard_count))
-    groups = np.array_split(np.arange(shard_count, dtype=np.int32), group_count)
-    area_starts = [int(group[0]) * area_count // shard_count for group in groups]
-    shards = [np.resize(group, count) for group, count in zip(groups, np.diff([*area_starts, area_count]), strict=True)]
-    return ShardMap(np.arange(area_count, dtype=np.int32), np.concatenate(shards), np.zeros(area_count, np.int64))
+    areas = np.arange(area_count, dtype=np.int64)
+    shards = areas * min(block_count or area_count, area_count) // area_count % shard_count
+    return ShardMap(areas.astype(np.int32), shards.astype(np.int32), np.zeros(area_count, np.int64))
+
+
+def choose_block_count(area_count: int, shard_count: int, worker_count: int) -> int | None:
+    """Return as many blocks for each shard as give a worker about SHARDS_PER_WORKER, or None if it has no more."""
+    block_count = shard_count * max(round(SHARDS_PER_WORKER * worker_count / shard_count), 1)
+    return block_count if shard_count > SHARDS_PER_WORKER and block_count < area_count else None

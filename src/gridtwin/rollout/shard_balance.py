@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 
 from gridtwin.arrays import FloatArray
-from gridtwin.model.shard_map import SHARD_GROUP_SIZE, create_initial_map
+from gridtwin.model.shard_map import SHARDS_PER_WORKER, choose_block_count, create_initial_map
 
 TOLERANCE = 0.05
 """A shard's load may differ from the mean by this share. A finer balance would not outlast the measurement."""
@@ -27,10 +27,11 @@ def compute_shard_loads(area_shards: Sequence[int], loads: FloatArray, shards: S
 def suggest_shards(
     area_shards: Sequence[int], loads: FloatArray, area_workers: Sequence[int], shards: Sequence[int]
 ) -> list[int]:
-    """Return shards that even out `loads` with few moves, and leave each worker about SHARD_GROUP_SIZE of them."""
-    result = list(area_shards)
-    if count_frame_requests(result, area_workers) > 2 * SHARD_GROUP_SIZE * len(set(area_workers)):
-        result = [shards[index] for index in create_initial_map(len(result), len(shards), SHARD_GROUP_SIZE).area_shards]
+    """Return shards that even out `loads` with few moves, and leave each worker about SHARDS_PER_WORKER at most."""
+    result, worker_count = list(area_shards), len(set(area_workers))
+    if count_frame_requests(result, area_workers) > 2 * SHARDS_PER_WORKER * worker_count:
+        block_count = choose_block_count(len(result), len(shards), worker_count)
+        result = [shards[index] for index in create_initial_map(len(result), len(shards), block_count).area_shards]
     while move := _find_move(result, loads, area_workers, shards):
         for area in move[0]:
             result[area] = move[1]

@@ -151,7 +151,7 @@ class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omi
     on a grid whose log nodes are busy. See journal/result-shard.md."""
     added_shards: tuple[int, ...] = ()
     """The shards of readings that `shards add` has added; never edit it. They store no results."""
-    shard_group_size: int | None = None
+    shard_block_count: int | None = None
     """Of the first shard map, as in `create_initial_map`; never edit it."""
     log: LogConfig = LogConfig()
     ingest: IngestConfig = IngestConfig()
@@ -185,7 +185,7 @@ class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omi
         from gridtwin.model.shard_map import create_initial_map  # Most commands need no NumPy.
 
         area_count = system.partition.area_count
-        return system.shard_map or create_initial_map(area_count, self.initial_shard_count, self.shard_group_size)
+        return system.shard_map or create_initial_map(area_count, self.initial_shard_count, self.shard_block_count)
 
     def get_node_id(self, node: NodeConfig) -> str:
         """Return a hash of the node's directory, which differs between the clusters of one machine."""

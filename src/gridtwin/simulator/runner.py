@@ -19,7 +19,7 @@ import uvloop
 
 from gridtwin.arrays import IndexArray
 from gridtwin.errors import InvalidInputError
-from gridtwin.model.shard_map import SHARD_GROUP_SIZE, create_initial_map
+from gridtwin.model.shard_map import choose_block_count, create_initial_map
 from gridtwin.model.system import get_gateway_areas
 from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol.batch import READING_SIZE
@@ -92,9 +92,9 @@ class GatewayProcess:
             raise InvalidInputError(f"{index=} and {count=}; expected 0 <= index < count <= {traffic.gateway_count}")
         warm_up_traffic(traffic)
         self._simulation = simulation
-        shard_map = create_initial_map(
-            simulation.system.partition.area_count, simulation.scenario.cluster.shard_count, SHARD_GROUP_SIZE
-        )
+        cluster, area_count = simulation.scenario.cluster, simulation.system.partition.area_count
+        block_count = choose_block_count(area_count, cluster.shard_count, cluster.worker_count)
+        shard_map = create_initial_map(area_count, cluster.shard_count, block_count)
         gateway_shard = shard_map.shard[get_gateway_areas(simulation.system)]
         indices = select_gateways(simulation.tables.gateways["traffic_rank"], gateway_shard, index, count)
         phases_us = simulation.tables.gateways["phase_us"]
