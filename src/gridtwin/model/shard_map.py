@@ -102,16 +102,20 @@ class ShardMap:
 
 @functools.cache
 def create_initial_map(area_count: int, shard_count: int, block_count: int | None = None) -> ShardMap:
-    """Divide the areas into `block_count` equal ranges, and put block b on shard b % `shard_count`.
+    """Give the shards consecutive ranges of areas in turn, `block_count` to each.
 
-    By default each area is a block, as in every cluster of release 0.4.0 or earlier.
+    By default area a is on shard a % `shard_count`, as in every cluster of release 0.4.0 or earlier.
     """
-    areas = np.arange(area_count, dtype=np.int64)
-    shards = areas * min(block_count or area_count, area_count) // area_count % shard_count
-    return ShardMap(areas.astype(np.int32), shards.astype(np.int32), np.zeros(area_count, np.int64))
+    areas, numbers = np.arange(area_count, dtype=np.int32), np.arange(shard_count, dtype=np.int32)
+    shards = areas % shard_count
+    if block_count is not None:
+        # The offsets stagger the longer blocks of different shards.
+        ends = np.arange(block_count + 1)[:, None] * np.bincount(shards, minlength=shard_count) + numbers % block_count
+        shards = np.tile(numbers, block_count).repeat(np.diff(ends // block_count, axis=0).ravel())
+    return ShardMap(areas, shards, np.zeros(area_count, np.int64))
 
 
 def choose_block_count(area_count: int, shard_count: int, worker_count: int) -> int | None:
     """Return as many blocks for each shard as give a worker about SHARDS_PER_WORKER, or None if it has no more."""
-    block_count = shard_count * max(round(SHARDS_PER_WORKER * worker_count / shard_count), 1)
-    return block_count if shard_count > SHARDS_PER_WORKER and block_count < area_count else None
+    block_count = max(SHARDS_PER_WORKER * worker_count // shard_count, 1)
+    return block_count if shard_count > SHARDS_PER_WORKER and block_count * shard_count < area_count else None
