@@ -122,6 +122,11 @@ def create_payload(gateway_id, readings=(), claim=None, arrival_s=None, clock_le
     return _PACKER.pack_batches(payload, results["offset"].copy())
 
 
+def encode_frames(frames):
+    tables = ((frame.quantities, frame.breakers, frame.excluded, frame.gateway_age_us) for frame in frames)
+    return [table.tobytes() for group in tables for table in group]
+
+
 class FrameView:
     """Looks up the rows of all areas' frames by sensor ID."""
 
@@ -140,8 +145,7 @@ class FrameView:
         return np.concatenate([frame.breakers for frame in self.frames])[self._get_target(sensor_id)]
 
     def encode(self):
-        tables = ((frame.quantities, frame.breakers, frame.excluded, frame.gateway_age_us) for frame in self.frames)
-        return [table.tobytes() for group in tables for table in group]
+        return encode_frames(self.frames)
 
     def _get_target(self, sensor_id):
         return create_system().sensor_target_index[get_sensor(sensor_id)]

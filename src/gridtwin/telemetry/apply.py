@@ -34,6 +34,8 @@ PENDING_DTYPE = np.dtype(
 )
 """A batch that has readings after its area's as-of time."""
 
+NOT_FUSED = -1
+
 _PREFETCH_BATCH_COUNT = 2
 _PREFETCH_BYTES = 768
 _ZERO = np.uint64(0)
@@ -201,6 +203,7 @@ def add_payload(
     is_area_included: BoolArray,
     area_as_of_us: Int64Array,
     area_has_future: BoolArray,
+    fused_as_of_us: Int64Array,
     payloads: Any,
     first_payload_number: int,
     pending: RecordArray,
@@ -209,6 +212,7 @@ def add_payload(
 ) -> tuple[int, int]:
     """Apply the batches that lie before their area's as-of time, and append the others to `pending`.
 
+    Each batch's gateway gets NOT_FUSED in `fused_as_of_us`.
     `pending` must have room for every batch. Returns the new pending count and the newest unmarked event time.
     """
     initial_count = pending_count
@@ -218,6 +222,7 @@ def add_payload(
         header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
         area = gateway_area[header["gateway_index"]]
         if is_area_included[area]:
+            fused_as_of_us[header["gateway_index"]] = NOT_FUSED
             if has_valid_claim(header):
                 _add_interval(
                     intervals, header["gateway_index"], header["reported_from_us"], header["reported_until_us"]

@@ -19,7 +19,9 @@ class _Waiter(NamedTuple):
 class FrameQueue:
     """Each response leaves before the next is built, so its worker loads it meanwhile, and the log waits less."""
 
-    def __init__(self, get_watermark_us: Callable[[], int]) -> None:
+    def __init__(self, get_watermark_us: Callable[[], int], handle_wait: Callable[[], None] = lambda: None) -> None:
+        """`handle_wait` is called after each check that finds waiting requests, and none that is ready."""
+        self._handle_wait = handle_wait
         self._get_watermark_us = get_watermark_us
         self._waiters: dict[asyncio.Future[None], _Waiter] = {}
         self._timer: asyncio.TimerHandle | None = None
@@ -60,3 +62,4 @@ class FrameQueue:
             self.schedule_check(RELEASE_PASS_COUNT)
         else:
             self._timer = loop.call_later(CHECK_INTERVAL_S, self.schedule_check)
+            self._handle_wait()

@@ -126,6 +126,14 @@ class TableLayout:
         self.quantity_gateway[quantities] = self.sensor_gateway[
             groups.members["sensor_index"][groups.start[quantities]]
         ]
+        member_quantities = np.repeat(np.arange(len(system.quantities)), np.diff(groups.start))
+        pairs = np.stack(
+            [self.quantity_gateway[member_quantities], self.sensor_gateway[groups.members["sensor_index"]]]
+        )
+        self.is_gateway_separable: BoolArray = np.ones(len(self.gateway_area), np.bool_)
+        """Whether a gateway's quantities depend on no other gateway's readings."""
+        self.is_gateway_separable[pairs[:, pairs[0] != pairs[1]]] = False
+        self.is_gateway_separable[:1] = False  # It is also the `quantity_gateway` of quantities without sensors.
         self.max_group_size = int(np.diff(self.quantity_groups.start).max(initial=1))
 
     def get_lookback_us(self, sensors: NDArray[Any] | slice) -> Int64Array:

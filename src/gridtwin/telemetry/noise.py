@@ -152,7 +152,7 @@ def estimate_noise(arrays: VotingArrays, review_count: int, as_of_us: int, quant
     for pass_index in range(1 + REFINEMENT_COUNT):
         first_gateway, last_gateway = gateway_count, -1
         for review in range(review_count):
-            quantity, row = arrays.reviews[review, 0], quantities[arrays.reviews[review, 1]]
+            quantity, row = arrays.reviews[review], quantities[arrays.reviews[review]]
             gateway = arrays.quantity_gateway[quantity]
             if is_selected[gateway]:
                 first_gateway, last_gateway = min(first_gateway, gateway), max(last_gateway, gateway)

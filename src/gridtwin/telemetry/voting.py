@@ -74,7 +74,7 @@ class VotingArrays(NamedTuple):
     noise_factor: FloatArray
     """For each gateway and period, in float32."""
     reviews: IndexArray
-    """The quantities that need more than `fuse_quantities`, each with its row in the frame."""
+    """The quantities that need more than `fuse_quantities`."""
 
 
 def create_voting_arrays(
@@ -97,7 +97,7 @@ def create_voting_arrays(
         np.zeros(gateway_count, np.bool_),
         np.zeros((gateway_count, NOISE_PERIOD_COUNT), SCATTER_DTYPE),
         np.ones((gateway_count, NOISE_PERIOD_COUNT), np.float32),
-        np.zeros((len(layout.is_angle), 2), np.int32),
+        np.zeros(len(layout.is_angle), np.int32),
     )
 
 
@@ -219,16 +219,21 @@ def fuse_quantities(
     quantity_start: IndexArray,
     areas: IndexArray,
     as_of_us: int,
+    is_gateway_skipped: BoolArray,
     quantities: RecordArray,
 ) -> int:
-    """Fill `quantities` as if all usable readings agreed, and return the count of `reviews`."""
+    """Fill the rows of `areas` as if all usable readings agreed, and return the count of `reviews`.
+
+    `quantities` has a row for each of the system's. A skipped gateway keeps its rows and its noise factors.
+    """
     slots, is_excluded, member_start, members = arrays.slots, arrays.is_excluded, arrays.member_start, arrays.members
-    row_index = review_count = 0
+    review_count = 0
     for area in areas:
         for gateway in range(gateway_start[area], gateway_start[area + 1]):
             arrays.gateway_scatter[gateway]["square_sum"] = arrays.gateway_scatter[gateway]["count"] = 0.0
-        first_row_index = row_index
         for quantity in range(quantity_start[area], quantity_start[area + 1]):
+            if is_gateway_skipped[arrays.quantity_gateway[quantity]]:
+                continue
             count = oldest_age_us = flags = fingerprint = 0
             newest_age_us = NO_AGE_US
             origin = weight_sum = weighted_sum = square_sum = 0.0
@@ -248,8 +253,7 @@ def fuse_quantities(
                 weighted_sum += weight * difference
                 square_sum += weight * difference * difference
                 newest_age_us, oldest_age_us = min(newest_age_us, age_us), max(oldest_age_us, age_us)
-            row, shift = quantities[row_index], weighted_sum / weight_sum
-            row_index += 1
+            row, shift = quantities[quantity], weighted_sum / weight_sum
             _write_quantity(row, count, origin + shift, weight_sum, newest_age_us, oldest_age_us)
             # The chi-square bounds every pair's statistic. The row is disputed until `vote_quantities` decides.
             chi_square = (square_sum - weighted_sum * shift) / _get_age_factor(oldest_age_us) if count > 1 else 0.0
@@ -264,15 +268,14 @@ def fuse_quantities(
             scatter = arrays.gateway_scatter[gateway]
             limit = scatter["count"] + 2.0 * (2.0 * scatter["count"]) ** 0.5
             arrays.is_gateway_suspect[gateway] = scatter["square_sum"] > limit
-            for period in range(NOISE_PERIOD_COUNT):
+            for period in range(0 if is_gateway_skipped[gateway] else NOISE_PERIOD_COUNT):
                 scatter = arrays.period_scatter[gateway, period]
                 scatter["square_sum"] = scatter["count"] = 0.0
                 arrays.noise_factor[gateway, period] = 1.0
-        for index in range(row_index - first_row_index):
-            quantity = quantity_start[area] + index
+        for quantity in range(quantity_start[area], quantity_start[area + 1]):
             is_suspect = arrays.is_gateway_suspect[arrays.quantity_gateway[quantity]]
-            arrays.reviews[review_count, 0], arrays.reviews[review_count, 1] = quantity, first_row_index + index
-            review_count += is_suspect | (quantities[first_row_index + index]["flags"] & _DISPUTED_FLAG != 0)
+            arrays.reviews[review_count] = quantity
+            review_count += is_suspect | (quantities[quantity]["flags"] & _DISPUTED_FLAG != 0)
     return review_count
 
 
@@ -420,12 +423,18 @@ def vote_quantities(
     quantities: RecordArray,
     excluded: RecordArray,
     excluded_count: int,
+    skips_disputes: bool,
 ) -> int:
-    """Fuse the listed quantities again, with noise factors and a vote. Returns the new count of `excluded`."""
+    """Fuse the listed quantities again, with noise factors and a vote. Returns the new count of `excluded`.
+
+    With `skips_disputes`, disputed rows stay as they are, and `excluded` is unchanged.
+    """
     candidates = arrays.candidates
     for review in range(review_count):
-        row = quantities[arrays.reviews[review, 1]]
-        count = collect_candidates(arrays, arrays.reviews[review, 0], as_of_us)
+        row = quantities[arrays.reviews[review]]
+        if skips_disputes and row["flags"] & _DISPUTED_FLAG:
+            continue
+        count = collect_candidates(arrays, arrays.reviews[review], as_of_us)
         for index in range(count):
             candidate = candidates[index]
             candidate["variance"] *= arrays.noise_factor[
