@@ -132,3 +132,13 @@ async def test_each_step_is_reported_once_and_only_to_the_leader():
     )
     assert service._get_progress(ProgressRequest(True, 0)).step_times_us == [NOW_US - 50_000]
     assert service._get_progress(ProgressRequest(True, 0)).step_times_us == []
+
+
+async def test_a_replica_that_takes_over_does_not_find_an_earlier_step_in_later_readings():
+    service = create_service()
+    add_flushes(service, -1.5, [("v", -1.55, 1.0)])
+    service.models.active.table.advance_time(NOW_US - 1_000_000)
+    add_flushes(service, -0.5, [("v", -0.55, 0.5)])
+    service._get_progress(ProgressRequest(True, 0))
+    add_flushes(service, -0.02, [("v", -0.05, 0.5)])
+    assert service._get_progress(ProgressRequest(True, 0)).step_times_us == []

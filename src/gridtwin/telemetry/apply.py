@@ -196,6 +196,12 @@ def create_payload_list() -> Any:
 
 
 @compile_kernel
+def list_payloads(payloads: Any) -> list[ByteArray]:
+    """Iterating over the typed list in Python would compile its methods in every process."""
+    return [payload for payload in payloads]  # noqa: C416
+
+
+@compile_kernel
 def add_payload(
     table: TableArrays,
     intervals: Int64Array,

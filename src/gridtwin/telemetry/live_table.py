@@ -41,6 +41,12 @@ class LiveTable:
             self.steps.add_entry(payload, self.table.arrays.slots, min_step_time_us)
         self.table.add_entry(payload)
 
+    def resume_step_detection(self, min_step_time_us: int) -> None:
+        """Examine the readings that the slots lack. Their steps would otherwise be found again in every later one."""
+        if self.table is not None:
+            for payload in self.table.list_pending_payloads():
+                self.steps.add_batches(payload, self.table.arrays.slots, min_step_time_us)
+
     async def rebuild(self, run_scan: ScanRunner, get_as_of_us: Callable[[], Int64Array]) -> None:
         """`get_as_of_us` returns, for each area, the lowest as-of time that a request may still have."""
         self.table, self._backlog = None, []

@@ -89,7 +89,7 @@ def _select_steps(arrays: _Arrays, slots: RecordArray, gateway: int, jumps: Reco
         # After an outage, a sensor differs from its expired reading by every step since then.
         is_comparable = arrays.is_breaker[sensor] or arrays.timing[sensor]["flags"] & _ON_CHANGE_FLAG != 0
         is_comparable |= newest["time_us"] - jump["previous_time_us"] <= 1000 * arrays.timing[sensor]["max_age_ms"]
-        is_comparable &= jump["previous_time_us"] != 0
+        is_comparable &= 0 < jump["previous_time_us"] < newest["time_us"]
         if is_comparable and abs(newest["value"] - jump["previous_value"]) > newest["jump_limit"]:
             last_jump = arrays.last_jumps[sensor]
             last_jump["time_us"], last_jump["previous_value"] = newest["time_us"], jump["previous_value"]
@@ -188,7 +188,10 @@ class StepDetector:
     def add_entry(self, payload: bytes, slots: RecordArray, min_time_us: int) -> None:
         """Examine the translated batches that reach `min_time_us`. `slots` are those of a table that has them too."""
         if not is_override(payload):
-            _detect_steps(self._arrays, slots, np.frombuffer(payload, np.uint8), min_time_us)
+            self.add_batches(np.frombuffer(payload, np.uint8), slots, min_time_us)
+
+    def add_batches(self, batches: ByteArray, slots: RecordArray, min_time_us: int) -> None:
+        _detect_steps(self._arrays, slots, batches, min_time_us)
 
     def take_step_times_us(self) -> list[int]:
         """Return the event times of the earliest and the latest step since the previous call, if there was one."""

@@ -26,6 +26,7 @@ def warm_up_kernels() -> None:
     table.add_entry(b"")
     table.add_readings(_create_table(Readings, 0))
     table.build_columns([0], 1)
+    table.list_pending_payloads()
     StepDetector(layout).add_entry(b"", table.arrays.slots, 1)
     tracker = WatermarkTracker()
     tracker.add_entry(b"", 1)
