@@ -121,3 +121,18 @@ never ran on one machine, so **a regression is not excluded**. Alternate them ne
 **The estimator's changes after 72fe5d7 do not explain the last collapse.** A replay of the first 8 s of `storm.toml --seed 8103`, at 2 million readings a second and a version
 every 300 ms, gave the same unknown values, searches' rounds and step delays at 72fe5d7 and c674c5e. An attempt took 674 and 704 ms of CPU for the whole grid, in one
 simultaneous pair on a busy machine. That leaves the host, or the changes to ingest; the two commits have not alternated on a cluster.
+
+## Later: what was left of it
+
+A tenth of the storm on 4 cores, with the servers confined for 15 s, and the reason of every unknown value recorded. The machine was busy, so the times say little.
+
+| Servers' load and cores | Worst version's missing values | What was missing, and what lingered |
+|---|---|---|
+| 2.6 on 2 | 1.5% | A few pockets that had not converged. Attempts were paced 75% of the time, until 11 s after the limit, and false steps kept them back to back. |
+| 2.1 on 1 | 35 to 40% | For the first 5 s, **half or more of the areas had no frame**. Later, acknowledgements took 8 to 17 s, and 10 to 20% of the values lacked evidence. |
+
+- **The frames' timeout took a slow machine for a lost shard.** It was a fixed 0.55 s. A shard now gets three times as long as the others have needed in this attempt or the previous one, up to 3 s;
+  while none of several has answered, the version would be empty, and the worker waits. A shard that hangs alone still costs one version 0.55 s.
+- **The pacing and the false steps** are in [the tail of steps](tail-of-steps.md).
+- **A longer lag was rejected.** Following gateways that are 3 s late would turn the missing evidence into a delay. But a gateway that flushes every 2 s would then look punctual,
+  and its bus could show as energized for over 5 s. Readings that the log has not stored for 1.5 s are absent, and the version says so.
