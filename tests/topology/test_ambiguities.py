@@ -1,11 +1,13 @@
 """Values that depend on which of several equally plausible faults a substation has."""
 
 import copy
+from dataclasses import replace
 
 import numpy as np
 import pytest
 
 from gridtwin.model.assembly import build_system
+from gridtwin.model.grid import get_end_buses
 from gridtwin.model.sensors import Position, SensorKind
 from gridtwin.model.state import Label, Reason
 from gridtwin.model.tables import select_rows
@@ -17,7 +19,9 @@ from tests.topology.support import (
     create_substations,
     create_switched_case,
     find_loaded_coupler,
+    find_loaded_line,
     get_position,
+    list_line_breakers,
     remove_statuses,
 )
 from tests.topology.test_live import assert_settles, start_workers
@@ -83,6 +87,20 @@ def test_load_that_the_model_lacks_may_be_at_any_node_of_an_expanded_group(monke
     assert state.buses["label"][node, 0] != Label.UNKNOWN
 
 
+def test_no_node_of_an_expanded_group_injects_exactly_zero_while_another_may_have_a_missing_load(monkeypatch):
+    system = create_substations("double_busbar", area_count=1)
+    branches, coupler = system.grid.branches, find_loaded_coupler(system)
+    node, other_node = branches.from_bus_index[coupler], branches.to_bus_index[coupler]
+    fix_expansion(monkeypatch, [node])
+    workers = start_workers(system, 1)
+
+    def withhold_injection(tables, state):
+        state.buses[tables.bus_rows[node], 2] = (np.nan, np.nan, Label.UNKNOWN, Reason.CONTRADICTED, 0)
+
+    edit_reduced_states(monkeypatch, withhold_injection)
+    assert workers.run(1)[0][1].buses["label"][other_node, 2] == Label.UNKNOWN
+
+
 def test_flows_are_unknown_in_a_loop_that_an_unknown_switch_of_an_expanded_group_may_close(monkeypatch):
     system = create_substations("double_busbar", area_count=1)
     nodes, coupler = system.grid.branches.from_bus_index, find_loaded_coupler(system)
@@ -111,3 +129,20 @@ def test_generator_behind_an_assumed_closing_is_not_shown_as_de_energized(monkey
     assert results[-1][0].is_energized[node]
     assert not results[-1][0].is_energized[system.grid.branches.from_bus_index[disconnector]]
     assert_settles(results, is_complete=False)
+
+
+@pytest.mark.parametrize("expanded_end", [[], [0]])
+@pytest.mark.parametrize("is_far_end_in_group", [False, True])
+def test_line_that_only_an_assumed_opening_separates_from_a_busbar_may_be_energized(
+    monkeypatch, expanded_end, is_far_end_in_group
+):
+    system = create_substations("single_busbar", "case30", 1)
+    grid, line = system.grid, 2 if is_far_end_in_group else find_loaded_line(system)
+    near_breaker, far_breaker = list_line_breakers(system, line)
+    is_closed = grid.branches.is_from_closed & (np.arange(len(grid.branches)) != far_breaker)
+    grid = replace(grid, branches=replace(grid.branches, is_from_closed=is_closed))
+    system, nodes = remove_statuses(replace(system, grid=grid), [far_breaker]), get_end_buses(grid)[line]
+    assert (SwitchGroups(system).bus_group[nodes[1]] >= 0) == is_far_end_in_group
+    fix_expansion(monkeypatch, nodes[expanded_end])
+    state = start_workers(system, 1).run(12, [near_breaker])[-1][1]
+    assert (state.energized["label"][nodes] == Label.UNKNOWN).all()

@@ -321,6 +321,16 @@ class Grid:
     """0 for a stored model of release 0.4.0 or earlier."""
 
 
+def has_switches(grid: Grid) -> bool:
+    return bool(grid.branches.switch_kind.any())
+
+
+def find_shunt_buses(grid: Grid) -> BoolArray:
+    has_shunt = (grid.buses.shunt_conductance_pu != 0) | (grid.buses.shunt_susceptance_pu != 0)
+    has_shunt[grid.shunt_steps.bus_index] = True
+    return np.asarray(has_shunt)
+
+
 def get_end_buses(grid: Grid) -> IndexArray:
     """Return each branch's bus indices, with shape (branch_count, 2), by Side."""
     return np.column_stack([grid.branches.from_bus_index, grid.branches.to_bus_index])

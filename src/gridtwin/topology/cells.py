@@ -24,6 +24,13 @@ def write_value(cell: RecordArray, value: float, sigma: float, reason: int, flag
 
 
 @compile_inline
+def withhold_flow(branches: RecordArray, branch: int, reason: int) -> None:
+    for column in range(5):
+        if branches[branch, column].label:
+            write_unknown(branches[branch, column], reason)
+
+
+@compile_inline
 def write_energization(cell: RecordArray, value: int, label: int, reason: int, flags: int, age_us: int) -> None:
     cell["value"], cell["label"], cell["reason"] = value, label, reason
     cell["flags"], cell["evidence_age_us"] = flags, age_us

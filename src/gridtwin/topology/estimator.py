@@ -223,6 +223,7 @@ class TopologyEstimator:
         rows = list_area_rows(self._groups.group_start, areas)
         since_us, is_expanded = self._suspect_since_us[rows], self._active.reduction.is_expanded[rows]
         is_due = (since_us + SUSPICION_US <= as_of_us) & (self._activated_at_us + SUSPICION_INTERVAL_US <= as_of_us)
+        is_due &= self._groups.can_split[rows]
         is_needed = (self._needs[rows] == Need.REQUIRED) | (since_us > 0) & (is_expanded | is_due)
         if len(frames) < len(areas):
             is_needed |= is_expanded & ~np.isin(self._groups.group_area[rows], list(frames))
@@ -255,6 +256,9 @@ class TopologyEstimator:
             was_expanded = self._active.reduction.is_expanded
             self._activate_variant(decision.active, areas)
             is_suspect = (self._suspect_since_us > 0) & (self._suspect_since_us + SUSPICION_US <= as_of_us)
+            is_suspect &= self._needs != Need.REQUIRED
+            for area, state in self._states.items():
+                is_suspect[self._groups.list_doubted_groups(area, state)] = True
             self._active.reduction.is_unsettled[:], self._activated_at_us = is_suspect & ~was_expanded, as_of_us
         elif as_of_us >= self._activated_at_us + SETTLING_US:
             self._active.reduction.is_unsettled[:] = False

@@ -8,11 +8,25 @@ from gridtwin.arrays import FloatArray
 from gridtwin.estimation.compilation import compile_helper
 from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.state import Reason
-from gridtwin.topology.cells import CONTRADICTED, INFERRED, OBSERVED, TOPOLOGY_UNKNOWN, write_unknown
+from gridtwin.topology.cells import (
+    CONTRADICTED,
+    INFERRED,
+    OBSERVED,
+    TOPOLOGY_UNKNOWN,
+    UNOBSERVABLE,
+    withhold_flow,
+    write_unknown,
+)
 from gridtwin.topology.connectivity import FRESH, NO_REPORT, find_far_side, read_positions, trace_components
 from gridtwin.topology.flows import IMBALANCE_RATIO
 from gridtwin.topology.layout import ACCEPTED, BRANCH_END, CLOSED, DOUBTED, OPEN, RESIDENT, UNKNOWN, Group, Scratch
-from gridtwin.topology.nodes import mark_borders, withhold_assumed_outages, withhold_voltage
+from gridtwin.topology.nodes import (
+    mark_borders,
+    withhold_assumed_outages,
+    withhold_node,
+    withhold_reported_outages,
+    withhold_voltage,
+)
 from gridtwin.topology.positions import (
     CONFLICT,
     LIVE_VOLTAGE_PU,
@@ -20,17 +34,12 @@ from gridtwin.topology.positions import (
     StateTables,
     doubt_closings,
     doubt_dead_stubs,
+    get_evidence_age,
     has_injection_ended,
 )
+from gridtwin.topology.unchecked import mark_unchecked_values
 
 _OVERRIDE_REASON, _ASSUMED = int(Reason.OVERRIDE), int(Reason.ASSUMED)
-
-
-@compile_helper
-def _withhold_flow(state: StateTables, branch: int, reason: int) -> None:
-    for column in range(5):
-        if state.branches[branch, column].label:
-            write_unknown(state.branches[branch, column], reason)
 
 
 @compile_helper
@@ -96,11 +105,6 @@ def review_expanded_group(
     """Withhold, in `state`, what rests on the switches that are doubted. Return whether anything in the group is."""
     read_positions(group, scratch, readings.reports)
     trace_components(group, scratch, False)
-    mark_borders(group, scratch, readings.reports)
-    for node in range(len(group.nodes)):  # An assumption proves no outage.
-        cell, first = state.energized[group.nodes[node].bus], scratch.visits[scratch.visits[node].component]
-        if first.has_assumed_opening and first.terminal_count <= 1 and cell.label == INFERRED and not cell.value:
-            withhold_voltage(state, group.nodes[node].bus, TOPOLOGY_UNKNOWN)
     withhold_assumed_outages(group, scratch, readings.reports, state)
     scratch.verdicts[: len(group.switches)] = DOUBTED if is_unsettled else ACCEPTED
     if not _judge_terminals(group, scratch, readings, reduced, state, memory_mw):
@@ -119,25 +123,31 @@ def review_expanded_group(
             if row.evidence in (FRESH, NO_REPORT) or row.reason == _OVERRIDE_REASON:
                 row.position, row.label, row.reason, row.evidence_age_us = UNKNOWN, 0, CONTRADICTED, NO_AGE_US
                 row.flags &= CONFLICT
-            _withhold_flow(state, switch.branch, TOPOLOGY_UNKNOWN)
+            withhold_flow(state.branches, switch.branch, TOPOLOGY_UNKNOWN)
         has_doubt |= row.reason == CONTRADICTED or row.flags & CONFLICT != 0
     if has_verdict:
-        _withhold_unconnected_nodes(group, scratch, readings, state)
+        _withhold_unconnected_nodes(group, scratch, state)
     _withhold_loop_flows(group, scratch, state)
     _withhold_around_missing_load(group, scratch, readings, state)
+    withhold_reported_outages(group, state, False)
+    trace_components(group, scratch, False)
+    mark_unchecked_values(group, scratch, reduced, state, readings.min_power_mw, get_evidence_age(group, reduced))
+    for terminal in group.terminals:
+        if is_unsettled and terminal.whole_branch >= 0:
+            withhold_flow(state.branches, terminal.whole_branch, TOPOLOGY_UNKNOWN)
     for node in group.nodes:
         if is_unsettled:
-            withhold_voltage(state, node.bus, TOPOLOGY_UNKNOWN)
+            withhold_node(state, node.bus, TOPOLOGY_UNKNOWN)
         has_doubt |= state.buses[node.bus, 0].reason == CONTRADICTED
     return has_doubt
 
 
 @compile_helper
-def _withhold_unconnected_nodes(group: Group, scratch: Scratch, readings: Readings, state: StateTables) -> None:
+def _withhold_unconnected_nodes(group: Group, scratch: Scratch, state: StateTables) -> None:
     """Withhold the voltages that no trusted switches join to a sound terminal or to an observed voltage."""
     visits = scratch.visits
     trace_components(group, scratch, False)
-    mark_borders(group, scratch, readings.reports)
+    mark_borders(group, scratch)
     for index in range(len(group.terminals)):
         if scratch.bays[index].is_sound:
             visits[visits[group.terminals[index].node].component].has_unknown_switch = False
@@ -167,7 +177,7 @@ def _withhold_loop_flows(group: Group, scratch: Scratch, state: StateTables) -> 
         switch = group.switches[index]
         is_in_loop = scratch.positions[index] != OPEN and find_far_side(group, scratch, index) < 0
         if is_in_loop and visits[visits[switch.from_node].component].is_marked:
-            _withhold_flow(state, switch.branch, TOPOLOGY_UNKNOWN)
+            withhold_flow(state.branches, switch.branch, TOPOLOGY_UNKNOWN)
 
 
 @compile_helper
@@ -181,7 +191,8 @@ def _withhold_around_missing_load(group: Group, scratch: Scratch, readings: Read
     for node in range(len(group.nodes)):
         cells = state.buses[group.nodes[node].bus]
         for column in (2, 3):
-            if not visits[node].is_needed and abs(cells[column].value) > IMBALANCE_RATIO * readings.min_power_mw:
+            may_have_load = abs(cells[column].value) > IMBALANCE_RATIO * readings.min_power_mw
+            if not visits[node].is_needed and (may_have_load or cells[column].reason in (CONTRADICTED, UNOBSERVABLE)):
                 visits[visits[node].component].is_marked = True
     for node in range(len(group.nodes)):
         cells = state.buses[group.nodes[node].bus]
@@ -191,4 +202,4 @@ def _withhold_around_missing_load(group: Group, scratch: Scratch, readings: Read
     for index in range(len(group.switches)):
         switch = group.switches[index]
         if scratch.positions[index] != OPEN and visits[visits[switch.from_node].component].is_marked:
-            _withhold_flow(state, switch.branch, CONTRADICTED)
+            withhold_flow(state.branches, switch.branch, CONTRADICTED)

@@ -7,8 +7,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array, RecordArray
+from gridtwin.model.frame import Evidence
 from gridtwin.model.graph import find_components, find_group_maxima
-from gridtwin.model.grid import get_end_buses
+from gridtwin.model.grid import find_shunt_buses, get_end_buses, has_switches
 from gridtwin.model.sensors import ELEMENT_TYPES, ElementType, SensorKind
 from gridtwin.model.state import BUS_COLUMNS, Reason, State
 from gridtwin.model.system import System
@@ -18,7 +19,7 @@ from gridtwin.topology import layout
 
 def has_topology(system: System) -> bool:
     """Return whether the estimator needs the topology processor for `system`."""
-    return bool(system.grid.branches.switch_kind.any() or system.sensors.is_manual.any())
+    return has_switches(system.grid) or bool(system.sensors.is_manual.any())
 
 
 def find_areas(starts: IndexArray, rows: NDArray[Any]) -> IndexArray:
@@ -49,6 +50,26 @@ def map_end_breakers(system: System) -> IndexArray:
     return rows
 
 
+def _list_area_edges(system: System, normal_positions: ByteArray) -> list[RecordArray | None]:
+    """Return each area's edges, or None if it has no switch that is assumed to be open."""
+    partition, branches = system.partition, system.grid.branches
+    if not (normal_positions == layout.OPEN).any():
+        return [None] * partition.area_count
+    ends, breakers = get_end_buses(system.grid), map_end_breakers(system)
+    end_areas = np.searchsorted(partition.bus_start, ends, side="right") - 1
+    rows = np.concatenate([np.arange(len(ends)), np.flatnonzero(end_areas[:, 0] != end_areas[:, 1])])
+    areas = np.concatenate([end_areas[:, 0], end_areas[rows[len(ends) :], 1]]).astype(np.int32)
+    edges = np.zeros(len(rows), layout.EDGE_DTYPE)
+    edges["branch"] = localize_rows(partition.branch_start, rows, areas)
+    for side, is_closed in enumerate((branches.is_from_closed, branches.is_to_closed)):
+        edges["bus"][:, side] = localize_rows(partition.bus_start, ends[rows, side], areas)
+        edges["breaker"][:, side] = localize_rows(partition.breaker_start, breakers[rows, side], areas)
+        edges["position"][:, side] = np.where(is_closed[rows], layout.CLOSED, layout.OPEN)
+    parts = np.split(edges[np.argsort(areas, kind="stable")], compute_group_starts(areas, partition.area_count)[1:-1])
+    positions = np.split(normal_positions, partition.breaker_start[1:-1])
+    return [part if (own == layout.OPEN).any() else None for part, own in zip(parts, positions, strict=True)]
+
+
 @dataclass(frozen=True)
 class _Terminals:
     """Sorted by group. Buses and branches are rows of the whole system."""
@@ -75,6 +96,8 @@ class SwitchGroups:
         is_closed = self._is_end_closed[system.breakers.branch_index, system.breakers.side]
         self.normal_positions: ByteArray = (self._is_manual * (layout.OPEN + is_closed)).astype(np.uint8)
         """For each breaker: the position that a manual point assumes, or else UNKNOWN."""
+        self.area_edges = _list_area_edges(system, self.normal_positions)
+        self.has_load: BoolArray = ~grid.buses.is_zero_injection
         is_switch = self._find_switches()
         count, bus_group = find_components(len(grid.buses), *self._ends[is_switch].T)
         self._has_shunt, self._has_injection = self._find_injections()
@@ -101,11 +124,23 @@ class SwitchGroups:
         """For each group, the breaker whose sensors' gateways its bay breakers have."""
         self._create_sections(is_switch, normal_component)
         self._create_tables()
+        self.can_split = self._find_splittable_groups()
+        """False for a group in which a wrong status can only cut off single terminals, as its bay breakers do."""
+
+    def _find_splittable_groups(self) -> BoolArray:
+        counts = {
+            name: self.groups[f"{name}_stop"] - self.groups[f"{name}_start"]
+            for name in ("node", "switch", "terminal", "section")
+        }
+        degree = self.nodes["link_stop"] - self.nodes["link_start"]
+        degree += np.bincount(self.bays.bus, minlength=len(self.bus_group))[self.node_bus]
+        fork_counts = np.bincount(self.bus_group[self.node_bus], degree > 2, len(self.groups))
+        is_meshed = (fork_counts > 1) | (counts["switch"] >= counts["node"])
+        return np.asarray(is_meshed & (counts["terminal"] > 3) | (counts["section"] > 1))
 
     def _find_injections(self) -> tuple[BoolArray, BoolArray]:
         buses, quantities = self.system.grid.buses, self.system.quantities
-        has_shunt = (buses.shunt_conductance_pu != 0) | (buses.shunt_susceptance_pu != 0)
-        has_shunt[self.system.grid.shunt_steps.bus_index] = True
+        has_shunt = find_shunt_buses(self.system.grid)
         has_injection = has_shunt | ~buses.is_zero_injection | buses.is_slack
         is_injection = np.isin(quantities.kind, (SensorKind.P_INJECTION_MW, SensorKind.Q_INJECTION_MVAR))
         has_injection[quantities.element_index[is_injection]] = True
@@ -236,6 +271,8 @@ class SwitchGroups:
         terminals["section"], terminals["has_shunt"] = self.bus_section[bus] - first_section[bus], self._has_shunt[bus]
         for name, kind in (("p_row", SensorKind.P_INJECTION_MW), ("q_row", SensorKind.Q_INJECTION_MVAR)):
             terminals[name] = localize_rows(partition.quantity_start, map_bus_quantities(system, kind)[bus])
+        areas = self.group_area[self.bus_group[bus]]
+        terminals["whole_branch"] = localize_rows(partition.branch_start, self.bays.branch, areas)
         is_source = system.grid.buses.is_slack | (system.grid.buses.load_p_mw < 0)
         is_source[system.grid.generators.bus_index] = True
         terminals["is_source"] = is_source[bus]
@@ -272,6 +309,14 @@ class SwitchGroups:
         is_doubted = (state.breakers["reason"][breakers] == Reason.CONTRADICTED) & (np.abs(power["value"]) >= 0)
         is_doubted &= ~self.system.grid.buses.is_zero_injection[self.bays.bus[rows]] & (cells["label"][:, 0] == 0)
         memory_mw[rows[is_doubted & ~is_significant]] = np.inf
+
+    def list_doubted_groups(self, area: int, state: State) -> IndexArray:
+        """Return the area's groups of which a published `state` has withheld a fresh status."""
+        is_doubted = (state.breakers["reason"] == Reason.CONTRADICTED) & (state.breakers["evidence"] == Evidence.FRESH)
+        rows = self.system.partition.breaker_start[area] + np.flatnonzero(is_doubted)
+        branch = self.system.breakers.branch_index[rows]
+        groups = self.bus_group[self.system.grid.branches.from_bus_index[branch]]
+        return np.asarray(groups[groups >= 0])
 
     @property
     def max_group_size(self) -> int:

@@ -66,19 +66,24 @@ SWITCH_DTYPE = _create_dtype("branch breaker from_node to_node normal_position",
 SECTION_DTYPE = _create_dtype("hub bus voltage_row angle_row", "has_busbar")
 """`hub` is the node with the most switches, and a busbar unless a branch ends there. The rows are the reduced ones."""
 TERMINAL_DTYPE = _create_dtype(
-    "kind node section p_row q_row breaker branch side bus far_bus far_breaker",
+    "kind node section p_row q_row whole_branch breaker branch side bus far_bus far_breaker",
     "has_shunt is_source is_far_closed",
     "voltage_ratio shift_deg",
 )
 """`p_row` and `q_row` are a resident's readings in the whole system's frame. From `breaker` on, the rows are the
-reduced system's: `branch` is -1 if another area has it, and so is `far_bus`; `bus` is a satellite's own. While this end
-is open, its voltage is the far bus's times `voltage_ratio`, which is NaN for a transformer, and leads by `shift_deg`.
+reduced system's. A row of another area is -1. `bus` is a satellite's own.
+
+While this end is open, its voltage is the far bus's times `voltage_ratio`, which is NaN for a
+transformer, and leads by `shift_deg`.
 """
+
+EDGE_DTYPE = np.dtype([("branch", "i4"), ("bus", "i4", 2), ("breaker", "i4", 2), ("position", "u1", 2)], align=True)
+"""A branch with an end in an area. A row of another area is -1. `position` is the normal one."""
 
 VISIT_DTYPE = _create_dtype(
     "component parent parent_switch number low cursor visited_node possible_component "
     "terminal_count terminal section first_count second_count degree",
-    "is_marked is_needed has_unknown_switch has_assumed_opening",
+    "is_marked is_needed has_unknown_switch",
 )
 """The depth-first search's record of a node. A `component` is its lowest node, whose record has the component's
 `terminal_count`, last `terminal`, and the `section` of which it is the main component. `visited_node` is the node

@@ -60,20 +60,18 @@ def invalidate_joinable_sections(group: Group, scratch: Scratch) -> None:
 
 
 @compile_inline
-def mark_borders(group: Group, scratch: Scratch, reports: RecordArray) -> None:
-    """Set the flags of each component that describe the switches around it."""
+def mark_borders(group: Group, scratch: Scratch) -> None:
+    """Set `has_unknown_switch` of each component."""
     visits = scratch.visits
     for node in range(len(group.nodes)):
-        visits[node].has_unknown_switch = visits[node].has_assumed_opening = False
+        visits[node].has_unknown_switch = False
     for index in range(len(group.switches)):
         switch = group.switches[index]
-        if scratch.positions[index] == CLOSED:
+        if scratch.positions[index] != UNKNOWN:
             continue
         first, second = visits[switch.from_node].component, visits[switch.to_node].component
         if first != second:
-            for component in (first, second):
-                visits[component].has_unknown_switch |= scratch.positions[index] == UNKNOWN
-                visits[component].has_assumed_opening |= is_assumed(switch, reports[switch.breaker])
+            visits[first].has_unknown_switch = visits[second].has_unknown_switch = True
 
 
 @compile_inline
@@ -87,6 +85,32 @@ def withhold_voltage(state: StateTables, bus: int, reason: int) -> None:
     write_unknown(state.buses[bus, 0], reason)
     write_unknown(state.buses[bus, 1], reason)
     write_energization(state.energized[bus], 0, 0, reason, 0, 0)
+
+
+@compile_helper
+def withhold_node(state: StateTables, bus: int, reason: int) -> None:
+    withhold_voltage(state, bus, reason)
+    write_unknown(state.buses[bus, 2], reason)
+    write_unknown(state.buses[bus, 3], reason)
+
+
+@compile_inline
+def withhold_reported_outages(group: Group, state: StateTables, is_reported_dead: bool) -> None:
+    """If only its gateway's exact zeros say that a group is dead, that gateway's open statuses prove no outage."""
+    for node in group.nodes:
+        is_reported_dead |= state.energized[node.bus].reason == REPORTED_DEAD
+    if not is_reported_dead:
+        return
+    for node in group.nodes:
+        if state.energized[node.bus].label and state.energized[node.bus].value:
+            return  # A failed gateway does not show a part of its group as live.
+    for node in group.nodes:
+        cells = state.buses[node.bus]
+        if state.energized[node.bus].label:
+            withhold_voltage(state, node.bus, REPORTED_DEAD)
+        for column in (2, 3):
+            if cells[column].value == 0:
+                write_unknown(cells[column], REPORTED_DEAD)
 
 
 @compile_helper
@@ -119,7 +143,7 @@ def _write_open_end(terminal: RecordArray, reduced: StateTables, state: StateTab
     far_position = CLOSED if terminal["is_far_closed"] else OPEN
     if terminal["far_breaker"] >= 0:
         far_position = reduced.breakers[terminal["far_breaker"]].position
-    if terminal["far_bus"] < 0 or far_position == UNKNOWN:
+    if terminal["far_bus"] < 0 or (far_position == UNKNOWN and reduced.buses[terminal["far_bus"], 0].value != 0):
         withhold_voltage(state, bus, TOPOLOGY_UNKNOWN)
     elif far_position == OPEN and terminal["far_breaker"] >= 0:
         far = reduced.breakers[terminal["far_breaker"]]
@@ -171,8 +195,6 @@ def _write_isolated_component(
         else:
             _write_outage(state, bus, age)
     voltage, need = state.buses[bus, 0], 0
-    if first.has_assumed_opening and voltage.reason == DE_ENERGIZED:
-        withhold_voltage(state, bus, TOPOLOGY_UNKNOWN)  # An assumption proves no outage.
     for node in range(component, len(group.nodes)):
         row = group.nodes[node].voltage_row
         if row < 0 or scratch.visits[node].component != component or group.nodes[node].is_satellite:
@@ -227,6 +249,8 @@ def _write_injections(
         terminal, is_open = group.terminals[index], scratch.bays[index].published == OPEN
         if terminal.kind == BRANCH_END:
             continue
+        if terminal.kind == RESIDENT:  # No verdict of the estimator has replaced its reported position.
+            is_open &= not scratch.visits[scratch.visits[terminal.node].component].has_unknown_switch
         main, bus = mains[terminal.section], group.nodes[terminal.node].bus
         source = terminal.bus if terminal.kind == SATELLITE else group.sections[terminal.section].bus
         is_shared = not main.is_valid and len(group.sections) > 1

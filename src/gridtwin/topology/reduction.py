@@ -27,6 +27,7 @@ from gridtwin.model.state import (
 from gridtwin.model.system import System
 from gridtwin.model.tables import find_rows
 from gridtwin.topology import frames, layout, states
+from gridtwin.topology.assumptions import withhold_assumed_isolations
 from gridtwin.topology.groups import SwitchGroups, localize_rows, map_bus_quantities, map_end_breakers
 from gridtwin.topology.positions import MIN_POWER_PU, Readings, StateTables
 from gridtwin.topology.reduced_system import ReducedSystem, RowMap, reduce_system
@@ -178,6 +179,9 @@ class Reduction:
         states.expand_state(
             tables, self._scratch, readings, _get_tables(reduced), whole, memory_mw, is_unsettled, area_needs
         )
+        if (edges := self.groups.area_edges[area]) is not None:
+            start, stop = self.groups.system.partition.bus_start[area : area + 2]
+            withhold_assumed_isolations(edges, self.groups.has_load[start:stop], whole)
         earlier = _NO_REJECTIONS if previous is None else previous.rejections
         rejections = self._list_rejections(area, reduced.rejections, frame, whole.breakers, earlier, as_of_us)
         return State(*whole, rejections, self._expand_settings(reduced.settings, needs))

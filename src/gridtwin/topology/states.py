@@ -1,11 +1,20 @@
 """Converts an area's state between the rows of the reduced system and those of the whole one."""
 
+import numpy as np
+
 from gridtwin.arrays import BoolArray, ByteArray, FloatArray, RecordArray
 from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline
 from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.gateways import MAX_LATENESS_US
 from gridtwin.model.state import Reason
-from gridtwin.topology.cells import BREAKER_OPEN, CONTRADICTED, DETERMINED, OBSERVED, write_value
+from gridtwin.topology.cells import (
+    BREAKER_OPEN,
+    CONTRADICTED,
+    DETERMINED,
+    OBSERVED,
+    REPORTED_DEAD,
+    write_value,
+)
 from gridtwin.topology.connectivity import (
     FRESH,
     NO_REPORT,
@@ -37,6 +46,7 @@ from gridtwin.topology.nodes import (
     mark_borders,
     validate_sections,
     withhold_assumed_outages,
+    withhold_reported_outages,
     write_nodes,
 )
 from gridtwin.topology.positions import (
@@ -50,6 +60,7 @@ from gridtwin.topology.positions import (
     write_assumption,
     write_position,
 )
+from gridtwin.topology.unchecked import mark_unchecked_values
 
 _OVERRIDE_REASON, _NO_EVIDENCE, _ASSUMED = int(Reason.OVERRIDE), int(Reason.NO_EVIDENCE), int(Reason.ASSUMED)
 _SUSPECT = int(Need.SUSPECT)
@@ -84,12 +95,16 @@ def _expand_group(
     validate_sections(group, scratch, reduced, is_regular)
     if has_doubt or unknown_count:
         invalidate_joinable_sections(group, scratch)
-    mark_borders(group, scratch, reports)
+    mark_borders(group, scratch)
     age_us = get_evidence_age(group, reduced)
     need = write_nodes(group, scratch, readings, reduced, state, age_us)
     withhold_assumed_outages(group, scratch, reports, state)
+    is_reported_dead = False
+    for section in group.sections:
+        is_reported_dead |= reduced.energized[section.bus].reason == REPORTED_DEAD
+    withhold_reported_outages(group, state, is_reported_dead)
     sum_outflows(group, scratch, readings, reduced, state)
-    has_report = False
+    has_report = has_closing = False
     for index in range(len(group.switches)):
         switch, position = group.switches[index], scratch.positions[index]
         write_switch_flow(group, scratch, index, state)
@@ -101,10 +116,33 @@ def _expand_group(
         row = state.breakers[switch.breaker]
         write_position(switch, reports[switch.breaker], position, scratch.verdicts[index], has_flow, age_us, row)
         has_report |= row.label == OBSERVED or row.reason == CONTRADICTED
+        has_closing |= row.last_report_position == CLOSED or switch.is_manual
+    mark_unchecked_values(group, scratch, reduced, state, readings.min_power_mw, age_us)
     need = _SUSPECT if has_unexplained_readings(group, reduced) else need
-    # While its gateway is silent, the estimator would not know more about the group.
+    # The estimator would not know more about a group whose gateway is silent, or has restarted with open statuses.
     is_silent = not has_report and get_voltage_age(group, readings.quantities) > MAX_LATENESS_US
-    return min(need, USEFUL) if is_silent else need
+    return min(need, USEFUL) if is_silent or not has_closing else need
+
+
+@compile_helper
+def _copy_kept_rows(tables: AreaTables, whole: StateTables, reduced: StateTables, is_contraction: bool) -> None:
+    """Copy the rows that both systems have: to `reduced` if `is_contraction`, and else from it."""
+    source, target = (whole, reduced) if is_contraction else (reduced, whole)
+    for row, other in enumerate(tables.bus_rows):
+        if other >= 0:
+            source_row, target_row = (row, np.int64(other)) if is_contraction else (np.int64(other), row)
+            target.energized[target_row] = source.energized[source_row]
+            for column in range(4):
+                target.buses[target_row, column] = source.buses[source_row, column]
+    for row, other in enumerate(tables.branch_rows):
+        if other >= 0:
+            source_row, target_row = (row, np.int64(other)) if is_contraction else (np.int64(other), row)
+            for column in range(5):
+                target.branches[target_row, column] = source.branches[source_row, column]
+    for row, other in enumerate(tables.breaker_rows):
+        if other >= 0:
+            source_row, target_row = (row, np.int64(other)) if is_contraction else (np.int64(other), row)
+            target.breakers[target_row] = source.breakers[source_row]
 
 
 @compile_entry
@@ -122,24 +160,13 @@ def expand_state(
 
     The switches of an expanded group that `is_unsettled` are doubted.
     """
-    for row in range(len(state.buses)):
-        source = tables.bus_rows[row]
-        if source >= 0:
-            state.energized[row] = reduced.energized[source]
-            for column in range(4):
-                state.buses[row, column] = reduced.buses[source, column]
+    _copy_kept_rows(tables, state, reduced, False)
     for row in range(len(state.branches)):
-        source = tables.branch_rows[row]
-        if source >= 0:
-            for column in range(5):
-                state.branches[row, column] = reduced.branches[source, column]
-                # That reason names a branch's own ends.
-                if tables.has_bay[row] and state.branches[row, column].reason == BREAKER_OPEN:
-                    state.branches[row, column].reason = DETERMINED
+        for column in range(5 * tables.has_bay[row]):
+            if state.branches[row, column].reason == BREAKER_OPEN:  # That reason names a branch's own ends.
+                state.branches[row, column].reason = DETERMINED
     for row in range(len(state.breakers)):
-        source = tables.breaker_rows[row]
-        if source >= 0:
-            state.breakers[row] = reduced.breakers[source]
+        if tables.breaker_rows[row] >= 0:
             state.breakers[row].evidence = readings.reports[row].evidence
             if readings.reports[row].evidence == NO_REPORT and state.breakers[row].reason == _OVERRIDE_REASON:
                 write_assumption(state.breakers[row])
@@ -250,21 +277,7 @@ def _contract_group(group: Group, scratch: Scratch, state: StateTables, reduced:
 @compile_entry
 def contract_state(tables: AreaTables, scratch: Scratch, state: StateTables, reduced: StateTables) -> None:
     """Fill `reduced`, which is unknown, from a published `state`."""
-    for row in range(len(state.buses)):
-        target = tables.bus_rows[row]
-        if target >= 0:
-            reduced.energized[target] = state.energized[row]
-            for column in range(4):
-                reduced.buses[target, column] = state.buses[row, column]
-    for row in range(len(state.branches)):
-        target = tables.branch_rows[row]
-        if target >= 0:
-            for column in range(5):
-                reduced.branches[target, column] = state.branches[row, column]
-    for row in range(len(state.breakers)):
-        target = tables.breaker_rows[row]
-        if target >= 0:
-            reduced.breakers[target] = state.breakers[row]
+    _copy_kept_rows(tables, state, reduced, True)
     for index in range(len(tables.groups)):
         group = get_group(tables, index)
         if tables.groups[index].is_expanded:

@@ -216,7 +216,7 @@ def _list_witnesses(search: Search, end: int) -> list[int]:
     if (
         is_near & (np.maximum(voltages["value"], search.get_fit(search.best).point[:count, 1]) < DEAD_VOLTAGE_PU)
     ).any():
-        is_live = is_near & (voltages["value"] > MIN_VOLTAGE_PU)
+        is_live = is_near & (voltages["value"] > MIN_VOLTAGE_PU) & _find_joined_buses(search, end)
         is_nearest = is_live & (hop_counts == hop_counts[is_live].min(initial=99))
         return sorted({int(own["gateway"]), *voltages["gateway"][is_nearest].tolist()})
     flows = hypotheses.evidence.readings[2 * count : region.layout.current_start, 0]
@@ -227,6 +227,16 @@ def _list_witnesses(search: Search, end: int) -> list[int]:
     else:  # An injection that has stopped would end an inferred flow too, and two gateways deny the opening.
         is_witness = bool(flows["step_size"][[end, end ^ 1]].any() or own["gateway"] == far["gateway"])
     return [int(own["gateway"])] if is_witness else []
+
+
+def _find_joined_buses(search: Search, end: int) -> BoolArray:
+    """Return the nearby buses that no open report separates from `end`. Only their voltages deny its outage."""
+    region, reports = search.scorer.region, search.hypotheses.branch_ends["report"]
+    pairs = region.layout.end_bus[: reports.size].reshape(-1, 2)[(reports != OPEN).all(axis=1)]
+    is_joined = np.arange(region.bus_count) == region.layout.end_bus[end]
+    for _ in range(parameters.CLUSTER_HOP_COUNT + 1):
+        is_joined[pairs[is_joined[pairs].any(axis=1)]] = True
+    return np.asarray(is_joined)
 
 
 def _may_be_symptom(hypotheses: Hypotheses, hypothesis: Hypothesis) -> bool:
