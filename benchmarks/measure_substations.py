@@ -21,6 +21,7 @@ import numpy as np  # noqa: E402
 from gridtwin.estimation.boundary.exchange import create_memory_exchanges  # noqa: E402
 from gridtwin.estimation.estimator import Estimator  # noqa: E402
 from gridtwin.model.assembly import build_system  # noqa: E402
+from gridtwin.model.grid import has_switches  # noqa: E402
 from gridtwin.simulator.placement import create_sensors  # noqa: E402
 from gridtwin.simulator.substations import add_substations  # noqa: E402
 from gridtwin.simulator.synthetic import create_synthetic_grid  # noqa: E402
@@ -63,7 +64,7 @@ class Subject:
         start_s = time.thread_time()
         states = []  # asyncio.run formats its task's result, which takes longer than the attempt.
         asyncio.run(self._estimate(frames, states))
-        self._keyframes = self._keyframes or [encode_keyframe(state, 100.0)[0] for state in states]
+        self._keyframes = self._keyframes or [encode_keyframe(state, 100.0, has_switches(system.grid))[0] for state in states]
         solved_s = time.thread_time()
         size = sum(map(len, map(encode_delta, self._keyframes, states)))
         row = {"total": time.thread_time() - start_s, "estimator": solved_s - start_s - sum(stages_s.values())}

@@ -4,9 +4,10 @@ import { decompress } from "fzstd";
 import { SETTING_FIELD_COUNT } from "./settings";
 import { type AnalogTable, BRANCH_COLUMN_COUNT, BUS_COLUMN_COUNT, type GridState, type RowCounts } from "./state";
 
-/** Format 1 has no settings, and its header lacks their count. */
-const FORMAT_VERSION = 2;
-const HEADER_BYTES = [0, 20, 24];
+/** Format 1 has no settings, and its header lacks their count. Format 3 is sparse. */
+const FORMAT_VERSION = 3;
+const HEADER_BYTES = [0, 20, 24, 32];
+const MS_PER_AGE_STEP = 10;
 const AGE_STEP_S = 0.01;
 const NO_AGE_S = 2147;
 const SIGMA_STEPS = Float64Array.from({ length: 256 }, (_, code) => (code === 0 ? 0 : 0.25 * 2 ** (code / 10)));
@@ -18,6 +19,9 @@ export interface Image {
   settingCount: number;
   rejectionCount: number;
   integers: Float64Array;
+  /** Of a sparse keyframe, whose `integers` are its sources, times and settings. */
+  template?: Int32Array;
+  links?: Int32Array;
 }
 
 export interface Rejection {
@@ -33,6 +37,37 @@ export interface AreaLists {
 }
 
 let scratch = new Float64Array(0);
+let denseScratch = new Float64Array(0);
+
+/** Returns the dense integers of a sparse delta, whose patches begin at `patchStart`. */
+function expandImage(keyframe: Image, sparse: Float64Array, sourceCount: number, patchStart: number): Float64Array {
+  const [template, links, counts] = [keyframe.template!, keyframe.links!, keyframe.counts];
+  const lists = sparse.subarray(2 * (sourceCount + counts.breaker), patchStart);
+  const size = template.length + lists.length;
+  if (denseScratch.length < size) denseScratch = new Float64Array(size);
+  const dense = denseScratch.subarray(0, size);
+  dense.set(template);
+  dense.set(lists, template.length);
+  let first = 0;
+  for (const count of [BUS_COLUMN_COUNT * counts.bus, BRANCH_COLUMN_COUNT * counts.branch]) {
+    for (let cell = 0; cell < count; cell++) {
+      const link = links[first + cell];
+      if (link === 0) continue;
+      const source = Math.abs(link) - 1;
+      dense[3 * first + cell] = link > 0 ? sparse[source] : 0 - sparse[source];
+      dense[3 * first + count + cell] = sparse[sourceCount + source];
+    }
+    first += count;
+  }
+  for (let row = 0, target = 3 * (first + counts.bus); row < counts.breaker; row++, target++) {
+    const timeMs = (dense[target] = sparse[2 * sourceCount + row]);
+    dense[target + counts.breaker] =
+      sparse[2 * sourceCount + counts.breaker + row] - Math.floor(timeMs / MS_PER_AGE_STEP);
+  }
+  for (let index = patchStart, target = 0; index < sparse.length; index += 2)
+    dense[(target += sparse[index])] = sparse[index + 1];
+  return dense;
+}
 
 /** Decodes a keyframe, or a delta from `keyframe`. The image of a delta is valid until the next call. */
 export function unpackImage(compressed: Uint8Array, keyframe?: Image): Image {
@@ -45,8 +80,12 @@ export function unpackImage(compressed: Uint8Array, keyframe?: Image): Image {
   const [bus, branch, breaker, rejectionCount] = [4, 8, 12, 16].map((offset) => header.getUint32(offset, true));
   const analogCount = BUS_COLUMN_COUNT * bus + BRANCH_COLUMN_COUNT * branch;
   const settingCount = formatVersion > 1 ? header.getUint32(20, true) : 0;
-  const fixedSize = 3 * analogCount + 3 * bus + 8 * breaker;
-  const size = fixedSize + SETTING_FIELD_COUNT * settingCount + 3 * rejectionCount;
+  const isSparse = formatVersion > 2;
+  const [sourceCount, tailSize] = [24, 28].map((offset) => (isSparse ? header.getUint32(offset, true) : 0));
+  const templateSize = 3 * analogCount + 3 * bus + 8 * breaker;
+  const fixedSize = isSparse ? 2 * (sourceCount + breaker) : templateSize;
+  const tailStart = fixedSize + SETTING_FIELD_COUNT * settingCount + 3 * rejectionCount;
+  const size = tailStart + tailSize;
   if (keyframe && scratch.length < size) scratch = new Float64Array(size);
   const integers = keyframe ? scratch.subarray(0, size) : new Float64Array(size);
   // Settings differ from the keyframe's only if their count is the same.
@@ -65,13 +104,19 @@ export function unpackImage(compressed: Uint8Array, keyframe?: Image): Image {
     integers[index] += isNegative ? -magnitude - 1 : magnitude;
   }
   if (position !== data.length) throw new Error(`encoded area has ${data.length} bytes; expected ${position}`);
-  return {
+  const image = {
     powerExponent: header.getInt16(2, true),
     counts: { bus, branch, breaker },
     settingCount,
     rejectionCount,
     integers,
   };
+  if (!isSparse) return image;
+  if (keyframe) return { ...image, integers: expandImage(keyframe, integers, sourceCount, tailStart) };
+  const template = new Int32Array(integers.subarray(tailStart, tailStart + templateSize));
+  const links = new Int32Array(integers.subarray(tailStart + templateSize));
+  for (let cell = 1; cell < links.length; cell++) links[cell] += links[cell - 1];
+  return { ...image, integers: integers.slice(0, tailStart), template, links };
 }
 
 function restoreTable(

@@ -33,6 +33,23 @@ def _get_sigma_code(sigma_steps: float) -> int:
     return int(code)
 
 
+@compile_inline_kernel
+def get_status(item: RecordArray) -> int:
+    return int(np.int64(item["label"]) + (np.int64(item["flags"]) << 2) + (np.int64(item["reason"]) << 10))
+
+
+@compile_inline_kernel
+def quantize_cell(item: RecordArray, scale: float) -> tuple[int, int, int]:
+    """Return the value, the sigma code and the status of an analog cell."""
+    if item["label"] == 0:
+        return 0, 0, get_status(item)
+    steps, sigma_steps = float(item["value"] * scale), float(item["sigma"] * scale)
+    if not (abs(steps) < MAX_VALUE_STEPS and 0 <= sigma_steps <= SIGMA_STEPS[255]):
+        return 0, 0, UNREPRESENTABLE_REASON << 10
+    value = round(steps)
+    return value, _get_sigma_code(sigma_steps) if sigma_steps > 0 or abs(steps - value) > 1e-6 else 0, get_status(item)
+
+
 @compile_leaf_kernel
 def quantize_analog(table: RecordArray, scales: FloatArray, image: Int64Array, offset: int) -> int:
     """Write the values, sigma codes and statuses of `table` to `image`, each by column. Returns the next offset."""
@@ -40,18 +57,7 @@ def quantize_analog(table: RecordArray, scales: FloatArray, image: Int64Array, o
     count = row_count * column_count
     for column in range(column_count):
         for row in range(row_count):
-            item = table[row, column]
-            value, code = 0, 0
-            status = np.int64(item["label"]) + (np.int64(item["flags"]) << 2) + (np.int64(item["reason"]) << 10)
-            if item["label"] != 0:
-                steps = item["value"] * scales[column]
-                sigma_steps = item["sigma"] * scales[column]
-                if abs(steps) < MAX_VALUE_STEPS and 0 <= sigma_steps <= SIGMA_STEPS[255]:
-                    value = round(steps)
-                    if sigma_steps > 0 or abs(steps - value) > 1e-6:
-                        code = _get_sigma_code(sigma_steps)
-                else:
-                    status = np.int64(UNREPRESENTABLE_REASON << 10)
+            value, code, status = quantize_cell(table[row, column], scales[column])
             index = offset + column * row_count + row
             image[np.uint64(index)] = value
             image[np.uint64(index + count)] = code

@@ -6,5 +6,6 @@ from gridtwin.versions.codec import decode_keyframe, decode_state, encode_delta,
 
 def warm_up_kernels() -> None:
     state = create_unknown_state(2, 2, 2)
-    keyframe, data = encode_keyframe(state, 100)
-    decode_state(decode_keyframe(data), encode_delta(keyframe, state))
+    for is_sparse in (False, True):
+        keyframe, data = encode_keyframe(state, 100, is_sparse)
+        decode_state(decode_keyframe(data), encode_delta(keyframe, state))
