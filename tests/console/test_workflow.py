@@ -129,8 +129,10 @@ def test_back_focus_diagram_and_what_if_actions(page, system):
     inspector = select_element(page, f"bus {buses.id[bus]}")
     inspector.get_by_role("button", name="One-line diagram").press("Enter")
     view = get_section(page, "One-line diagram")
-    expect(view.locator(".diagram > svg")).to_be_in_viewport(ratio=1)
+    expect(view.locator(".target.selected").last).to_be_in_viewport()
     assert inspector.evaluate("(element) => element.contains(document.activeElement)")
+    click_button(view, "Fit")
+    expect(view.locator(".diagram > svg")).to_be_in_viewport(ratio=1)
     for _ in range(5):
         click_button(view, "Zoom in")
     expect(view.locator(".diagram > svg")).not_to_be_in_viewport(ratio=1)

@@ -11,6 +11,8 @@ export interface ModelDocument {
     min_voltage_pu: (number | null)[];
     max_voltage_pu: (number | null)[];
     is_zero_injection: boolean[];
+    source_id?: string[];
+    has_shunt?: boolean[];
   };
   branches: {
     id: number[];
@@ -26,6 +28,8 @@ export interface ModelDocument {
     to_rating_voltage_pu?: (number | null)[];
     is_from_closed: boolean[];
     is_to_closed: boolean[];
+    source_id?: string[];
+    switch_kind?: number[];
   };
   breakers: { id: string[]; branch_index: number[]; side: number[]; gateway_index: number[] };
   generators: { id: number[]; bus_index: number[] };
@@ -37,6 +41,8 @@ export interface ModelDocument {
 
 export const BranchKind = { line: 0, transformer: 1, coupler: 2 } as const;
 const BRANCH_KIND_NAMES = ["Line", "Transformer", "Coupler"];
+export const SwitchKind = { none: 0, unstated: 1, breaker: 2, disconnector: 3, loadBreakSwitch: 4 } as const;
+const SWITCH_KIND_NAMES = ["", "Switch", "Breaker", "Disconnector", "Load-break switch"];
 
 export type ElementKind = "substation" | "bus" | "branch" | "breaker" | "gateway" | "area";
 export interface ElementRef {
@@ -50,6 +56,8 @@ export interface Geometry {
   branchStart: Int32Array;
   breakerStart: Int32Array;
   busPositions: Float32Array;
+  /** 0 for the other nodes of a node-breaker substation, which the map does not show. */
+  isBusbar: Uint8Array;
   minVoltage: Float32Array;
   maxVoltage: Float32Array;
   endBus: Int32Array;
@@ -61,6 +69,9 @@ export interface Geometry {
   /** For each end; NaN unless the rating is a current. */
   ratingVoltage: Float32Array;
   isBackbone: Uint8Array;
+  isSwitch: Uint8Array;
+  /** For each end: whether a switch ends at its bus. */
+  hasBay: Uint8Array;
 }
 
 /** Groups the rows 0..keys.length by key, in two flat arrays. */
@@ -143,11 +154,14 @@ export class GridModel {
     this.busGenerators = new Groups(generators.bus_index, buses.id.length);
     this.spacingKm = this.measureSpacing();
     const backboneKv = Float32Array.from(buses.base_kv).sort()[Math.floor(buses.id.length * 0.8)];
+    const hasSwitch = new Uint8Array(buses.id.length);
+    endBus.forEach((bus, end) => this.getSwitchKind(end >> 1) && (hasSwitch[bus] = 1));
     this.geometry = {
       busStart: Int32Array.from(areas.bus_start),
       branchStart: Int32Array.from(areas.branch_start),
       breakerStart: Int32Array.from(areas.breaker_start),
-      busPositions: this.placeBuses(),
+      busPositions: new Float32Array(2 * buses.id.length),
+      isBusbar: new Uint8Array(buses.id.length),
       minVoltage: new Float32Array(buses.min_voltage_pu.map((limit) => limit ?? NaN)),
       maxVoltage: new Float32Array(buses.max_voltage_pu.map((limit) => limit ?? NaN)),
       endBus,
@@ -162,11 +176,46 @@ export class GridModel {
         }),
       ),
       isBackbone: new Uint8Array(branches.from_bus_index.map((bus) => Number(buses.base_kv[bus] > backboneKv))),
+      isSwitch: Uint8Array.from(branches.id, (_, branch) => Number(this.getSwitchKind(branch) > 0)),
+      hasBay: Uint8Array.from(endBus, (bus) => hasSwitch[bus]),
     };
+    for (let substation = 0; substation < substations.name.length; substation++) this.placeBuses(substation);
   }
 
   getBreakerEnd(breaker: number): number {
     return 2 * this.document.breakers.branch_index[breaker] + this.document.breakers.side[breaker];
+  }
+
+  getSwitchKind(branch: number): number {
+    return this.document.branches.switch_kind?.[branch] ?? SwitchKind.none;
+  }
+
+  getSwitchEnds(bus: number): number[] {
+    return this.busEnds.get(bus).filter((end) => this.getSwitchKind(end >> 1));
+  }
+
+  hasInjection(bus: number): boolean {
+    return !this.document.buses.is_zero_injection[bus] || this.busGenerators.get(bus).length > 0;
+  }
+
+  hasShunt(bus: number): boolean {
+    return this.document.buses.has_shunt?.[bus] ?? false;
+  }
+
+  /** Returns the substation's voltage levels: the sets of buses that switches can join. */
+  listLevels(substation: number): number[][] {
+    const remaining = new Set(this.substationBuses.get(substation));
+    const levels: number[][] = [];
+    for (const first of remaining) {
+      const level = [first];
+      remaining.delete(first);
+      for (const bus of level) {
+        const neighbours = this.getSwitchEnds(bus).map((end) => this.geometry.endBus[end ^ 1]);
+        level.push(...neighbours.filter((neighbour) => remaining.delete(neighbour)));
+      }
+      levels.push(level.sort((left, right) => left - right));
+    }
+    return levels;
   }
 
   /** Returns the bus that locates the element; for an area, a substation or a gateway, its first. */
@@ -205,9 +254,10 @@ export class GridModel {
   }
 
   getKindName({ kind, index }: ElementRef): string {
-    return kind === "branch"
-      ? BRANCH_KIND_NAMES[this.document.branches.kind[index]]
-      : kind[0].toUpperCase() + kind.slice(1);
+    const { branches, breakers } = this.document;
+    if (kind === "branch") return this.getSwitchKind(index) ? "Switch" : BRANCH_KIND_NAMES[branches.kind[index]];
+    const switchName = kind === "breaker" && SWITCH_KIND_NAMES[this.getSwitchKind(breakers.branch_index[index])];
+    return switchName || kind[0].toUpperCase() + kind.slice(1);
   }
 
   /** Returns the identifier that the API and links use. */
@@ -265,8 +315,8 @@ export class GridModel {
   private createBreakerName(breaker: number): string {
     const { buses, branches, breakers } = this.document;
     const [branch, bus] = [breakers.branch_index[breaker], this.geometry.endBus[this.getBreakerEnd(breaker)]];
-    const isLine = branches.kind[branch] === BranchKind.line;
-    const home = isLine ? this.getNames("substation")[buses.substation_index[bus]] : this.getNames("bus")[bus];
+    const isUnique = branches.kind[branch] === BranchKind.line || this.getSwitchKind(branch);
+    const home = isUnique ? this.getNames("substation")[buses.substation_index[bus]] : this.getNames("bus")[bus];
     return `${home}: ${this.getNames("branch")[branch]}`;
   }
 
@@ -292,19 +342,27 @@ export class GridModel {
     return sorted[sorted.length >> 1] ?? 1;
   }
 
-  /** Spreads the buses of a substation on a small circle, so that each is visible when zoomed in. */
-  private placeBuses(): Float32Array {
-    const { buses, substations } = this.document;
-    const positions = new Float32Array(2 * buses.id.length);
-    for (let substation = 0; substation < substations.name.length; substation++) {
-      const members = this.substationBuses.get(substation);
-      const radiusKm = members.length > 1 ? 0.04 * this.spacingKm * Math.sqrt(members.length) : 0;
-      members.forEach((bus, rank) => {
-        const angle = (2 * Math.PI * rank) / members.length;
-        positions[2 * bus] = substations.x_km[substation] + radiusKm * Math.sin(angle);
-        positions[2 * bus + 1] = substations.y_km[substation] + radiusKm * Math.cos(angle);
-      });
+  /** Usually only busbars have voltage limits. A level has at least one. */
+  private findBusbars(level: number[]): number[] {
+    const counts = level.map((bus) => this.getSwitchEnds(bus).length);
+    const hasLimit = level.map((bus) => Number.isFinite(this.geometry.maxVoltage[bus]));
+    const busbars = level.filter((_, rank) => (hasLimit.includes(false) ? hasLimit[rank] : counts[rank] > 3));
+    return busbars.length ? busbars : [level[counts.indexOf(Math.max(...counts))]];
+  }
+
+  /** Spreads the busbars on a small circle, so that each is visible when zoomed in. A level's other nodes join one. */
+  private placeBuses(substation: number): void {
+    const [{ substations }, { busPositions, isBusbar }] = [this.document, this.geometry];
+    const levels = this.listLevels(substation).map((nodes) => ({ nodes, busbars: this.findBusbars(nodes) }));
+    const members = levels.flatMap(({ busbars }) => busbars);
+    const radiusKm = members.length > 1 ? 0.04 * this.spacingKm * Math.sqrt(members.length) : 0;
+    for (const { nodes, busbars } of levels) {
+      for (const bus of nodes) {
+        isBusbar[bus] = Number(busbars.includes(bus));
+        const angle = (2 * Math.PI * members.indexOf(isBusbar[bus] ? bus : busbars[0])) / members.length;
+        busPositions[2 * bus] = substations.x_km[substation] + radiusKm * Math.sin(angle);
+        busPositions[2 * bus + 1] = substations.y_km[substation] + radiusKm * Math.cos(angle);
+      }
     }
-    return positions;
   }
 }

@@ -3,10 +3,12 @@
 import type { ElementKind, ElementRef, GridModel } from "./model";
 
 const INDEX_DELAY_MS = 300;
+const MAX_REVERSAL_COUNT = 4;
 const NAMED_KINDS: ElementKind[] = ["substation", "bus", "branch", "breaker", "gateway"];
 const KINDS_BY_NOUN = new Map<string, ElementKind>([
   ...[...NAMED_KINDS, "area" as const].map((kind) => [kind, kind] as const),
-  ...["line", "transformer", "coupler"].map((noun) => [noun, "branch"] as const),
+  ...["line", "transformer", "coupler", "switch"].map((noun) => [noun, "branch"] as const),
+  ["disconnector", "breaker"],
 ]);
 
 export interface SearchResult {
@@ -45,9 +47,16 @@ function createColumn(kind: ElementKind, names: string[]): Column {
 function extendIndex(model: GridModel): boolean {
   const columns = columnsByModel.get(model) ?? [];
   columnsByModel.set(model, columns);
-  if (columns.length > NAMED_KINDS.length) return false;
-  const kind = NAMED_KINDS.at(columns.length);
-  columns.push(kind ? createColumn(kind, model.getNames(kind)) : createColumn("breaker", model.document.breakers.id));
+  const { buses, branches, breakers } = model.document;
+  const sources: [ElementKind, string[]?][] = [
+    ...NAMED_KINDS.map((kind): [ElementKind] => [kind]),
+    ["breaker", breakers.id],
+    ["bus", buses.source_id ?? []],
+    ["branch", branches.source_id ?? []],
+  ];
+  if (columns.length === sources.length) return false;
+  const [kind, texts] = sources[columns.length];
+  columns.push(createColumn(kind, texts ?? model.getNames(kind)));
   return true;
 }
 
@@ -65,19 +74,33 @@ function findById(model: GridModel, query: string): ElementRef[] {
   return element && [kind, model.getKindName(element).toLowerCase()].includes(noun.toLowerCase()) ? [element] : [];
 }
 
+/** A branch's name may have its ends in either order. */
+function listReversals(needle: string): string[] {
+  return [...needle.matchAll(/ ?- ?/g)].slice(0, MAX_REVERSAL_COUNT).flatMap(({ 0: dash, index }) => {
+    const [first, second] = [needle.slice(0, index), needle.slice(index + dash.length)];
+    return first && second ? [`${second} - ${first}`, `${second}-${first}`] : [];
+  });
+}
+
+/** Appends to the exact matches, the prefixes and the others. */
+function addMatches({ kind, text, starts }: Column, needle: string, ranks: ElementRef[][]): void {
+  for (let index = 0, offset = text.indexOf(needle); offset >= 0; offset = text.indexOf(needle, starts[index + 1])) {
+    while (starts[index + 1] <= offset) index++;
+    // The name that parallel circuits share matches each of them exactly.
+    const isPrefix = offset === starts[index];
+    const isExact = isPrefix && /^( #\d+)?$/.test(text.slice(offset + needle.length, starts[index + 1] - 1));
+    ranks[isExact ? 0 : isPrefix ? 1 : 2].push({ kind, index });
+  }
+}
+
 export function searchElements(model: GridModel, query: string): SearchResult {
   const needle = normalize(query).replaceAll(SEPARATOR, " ").trim();
   if (!needle) return { elements: [], exactCount: 0 };
   while (extendIndex(model));
   const ranks: ElementRef[][] = [findById(model, query), [], []];
-  for (const { kind, text, starts } of columnsByModel.get(model)!) {
-    for (let index = 0, offset = text.indexOf(needle); offset >= 0; offset = text.indexOf(needle, starts[index + 1])) {
-      while (starts[index + 1] <= offset) index++;
-      // The name that parallel circuits share matches each of them exactly.
-      const isPrefix = offset === starts[index];
-      const isExact = isPrefix && /^( #\d+)?$/.test(text.slice(offset + needle.length, starts[index + 1] - 1));
-      ranks[isExact ? 0 : isPrefix ? 1 : 2].push({ kind, index });
-    }
+  for (const column of columnsByModel.get(model)!) {
+    for (const text of column.kind === "branch" ? [needle, ...listReversals(needle)] : [needle])
+      addMatches(column, text, ranks);
   }
   const seen: Partial<Record<ElementKind, Set<number>>> = {};
   const isNew = ({ kind, index }: ElementRef) => !(seen[kind] ??= new Set()).has(index) && seen[kind].add(index);

@@ -14,6 +14,7 @@ export const BRANCH_COLUMN_COUNT = 5;
 export const REASON_UNDETERMINED = 3;
 export const REASON_NO_EVIDENCE = 12;
 const REASON_REPORTED_DEAD = 15;
+export const REASON_ASSUMED = 16;
 export const MAX_EVIDENCE_AGE_S = 5;
 
 /** Item `column * rowCount + row` of each array. `value` and `sigma` are NaN where the label is unknown. */

@@ -37,6 +37,9 @@ function classifyBranch(state: GridState, geometry: Geometry, layer: Layer, bran
   const { rowCount, label, value } = state.branches;
   let isOpenUnconfirmed = false;
   for (let end = 2 * branch; end < 2 * branch + 2; end++) {
+    // Behind an open bay, the flow is exactly 0.
+    const cell = (end & 1 ? BranchColumn.pTo : BranchColumn.pFrom) * rowCount + branch;
+    if (geometry.hasBay[end] && value[cell] === 0 && state.branches.sigma[cell] === 0) return "openLine";
     const breaker = geometry.endBreaker[end];
     if (breaker < 0 ? isUnsensedEndOpen(state, geometry, end) : state.breakers.position[breaker] === Position.open) {
       if (breaker < 0 || state.isBreakerKnown(breaker, ageS)) return "openLine";
@@ -99,12 +102,13 @@ export class MapClassifier {
       members[name].push(geometry.busPositions[2 * bus], geometry.busPositions[2 * bus + 1]);
     const markEnd = (name: MarkerName, end: number, fraction: number) =>
       members[name].push(interpolateBranch(geometry, end, fraction, 0), interpolateBranch(geometry, end, fraction, 1));
-    for (let bus = 0; bus < state.buses.rowCount; bus++) markBus(classifyBus(state, geometry, layer, bus), bus);
+    for (let bus = 0; bus < state.buses.rowCount; bus++)
+      if (geometry.isBusbar[bus]) markBus(classifyBus(state, geometry, layer, bus), bus);
     for (let branch = 0; branch < state.branches.rowCount; branch++) {
       let name = classifyBranch(state, geometry, layer, branch, ageS);
       const isLoadingUnknown = layer === "loading" && simulated && !simulated.hasFlows && geometry.hasRating[branch];
       if (isLoadingUnknown && name !== "openLine") name = "unknownLine";
-      members[name].push(branch);
+      if (!geometry.isSwitch[branch]) members[name].push(branch);
       if (name === "overloadedLine") markEnd("overload", 2 * branch, 0.5);
     }
     geometry.endBreaker.forEach((breaker, end) => {

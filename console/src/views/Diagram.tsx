@@ -4,13 +4,26 @@ import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import { isUnsensedEndOpen } from "../data/endStatuses";
 import { isBranchOverloaded } from "../data/loadings";
-import { BranchKind, type ElementRef } from "../data/model";
-import { type Analog, BranchColumn, BusColumn, Flag, getAnalog, Label, LABEL_NAMES, Position } from "../data/state";
+import { BranchKind, type ElementRef, SwitchKind } from "../data/model";
+import {
+  type Analog,
+  BranchColumn,
+  BusColumn,
+  Flag,
+  getAnalog,
+  Label,
+  LABEL_NAMES,
+  Position,
+  REASON_ASSUMED,
+} from "../data/state";
 import { formatNumber, formatSigma, type Unit } from "../format";
 import { BreakerSymbol, describePosition, Marker, splitName, type ViewProps } from "./common";
-import { type Bay, BREAKER_OFFSET, type Busbar, FEEDER_LENGTH, layOutSubstation } from "./diagramLayout";
+import { BREAKER_OFFSET, FEEDER_LENGTH, layOutSubstation } from "./diagramLayout";
+import type { Bay, LevelLayout, Wiring } from "./switchgearLayout";
 
 const MAX_NAME_LENGTH = 19;
+/** A diagram opens at least at this scale, at which its text has 11 px. */
+const READABLE_SCALE = 0.96;
 const MAX_FITTED_SCALE = 1.35;
 const MAX_SCALE = 3;
 const ZOOM_FACTOR = 1.4;
@@ -55,7 +68,15 @@ function ValueText({
   );
 }
 
-function Target(props: ViewProps & { element: ElementRef; description?: string; children: ComponentChildren }) {
+interface TargetProps extends ViewProps {
+  element: ElementRef;
+  description?: string;
+  /** By the Tab key. */
+  isSkipped?: boolean;
+  children: ComponentChildren;
+}
+
+function Target(props: TargetProps) {
   const { store, element } = props;
   const isSelected = store.selection?.kind === element.kind && store.selection.index === element.index;
   const select = () => store.update({ selection: element });
@@ -64,7 +85,7 @@ function Target(props: ViewProps & { element: ElementRef; description?: string; 
     <g
       class={isSelected ? "target selected" : "target"}
       role="button"
-      tabindex={0}
+      tabindex={props.isSkipped ? -1 : 0}
       aria-label={name}
       onClick={select}
       onKeyDown={(event) => {
@@ -96,7 +117,70 @@ function Conductor({ branch, path, ...view }: ViewProps & { branch: number; path
   );
 }
 
-function BusbarSymbol({ busbar: { bus, x, y, width }, ...view }: ViewProps & { busbar: Busbar }) {
+function NodeWiring({ wiring: { bus, lines, junctions }, ...view }: ViewProps & { wiring: Wiring }) {
+  const { state } = view.picture;
+  const appearance = state.isDeEnergized(bus) ? "dead" : state.energized.label[bus] === Label.unknown ? "unknown" : "";
+  const path = lines.map((line) => `M${line.map(({ x, y }) => `${x} ${y}`).join("L")}`).join("");
+  const description = { dead: "de-energized", unknown: "may be energized", "": "energized" }[appearance];
+  return (
+    <Target {...view} element={{ kind: "bus", index: bus }} description={description} isSkipped>
+      <path d={path} class="halo" />
+      <path d={path} class={`conductor ${appearance}`} />
+      {appearance === "dead" && <path d={path} class="conductor hollow" />}
+      {junctions.map(({ x, y }) => (
+        <circle cx={x} cy={y} r={view.store.model.geometry.isBusbar[bus] ? 6.5 : 4} class={`busbar ${appearance}`} />
+      ))}
+    </Target>
+  );
+}
+
+/** The position of the branch end `end`. An end without a breaker has a symbol only while it is open. */
+function EndSymbol({ end, ...view }: ViewProps & { end: number }) {
+  const { store, picture } = view;
+  const { model } = store;
+  const index = model.geometry.endBreaker[end];
+  if (index < 0)
+    return isUnsensedEndOpen(picture.state, model.geometry, end) && <path d="M-7 -5h14M-7 5h14" class="conductor" />;
+  const [breaker, element] = [picture.state.getBreaker(index, store.ageS), { kind: "breaker", index } as const];
+  const isNormallyClosed = model.geometry.isEndClosedInModel[end] && model.geometry.isEndClosedInModel[end ^ 1];
+  const assumption = breaker.reason === REASON_ASSUMED && (isNormallyClosed ? "closed" : "open");
+  const position = `${describePosition(breaker.position)}, ${assumption ? `assumed ${assumption}` : LABEL_NAMES[breaker.label]}`;
+  return (
+    <Target {...view} element={element} description={`${model.getKindName(element).toLowerCase()} ${position}`}>
+      <rect x="-10" y="-10" width="20" height="20" class="halo" />
+      <BreakerSymbol breaker={breaker} isDisconnector={model.getSwitchKind(end >> 1) === SwitchKind.disconnector} />
+      {assumption && (
+        <text x="13" y="4" class="unknown">
+          {assumption === "closed" ? "NC" : "NO"}
+        </text>
+      )}
+    </Target>
+  );
+}
+
+function SwitchSymbol({ branch, x, y, ...view }: ViewProps & LevelLayout["switches"][number]) {
+  const ends = [2 * branch, 2 * branch + 1].filter((end) => view.store.model.geometry.endBreaker[end] >= 0);
+  const isSelected = view.store.selection?.kind === "branch" && view.store.selection.index === branch;
+  return (
+    <g transform={`translate(${x} ${y})`} class={isSelected ? "target selected" : undefined}>
+      {isSelected && <rect x="-10" y="-10" width="20" height="20" class="halo" />}
+      {ends.map((end, rank) => (
+        <g transform={`translate(0 ${17 * rank - 8.5 * (ends.length - 1)})`}>
+          <EndSymbol {...view} end={end} />
+        </g>
+      ))}
+    </g>
+  );
+}
+
+function BusbarSymbol({
+  bus,
+  x,
+  y,
+  width,
+  isLast,
+  ...view
+}: ViewProps & LevelLayout["busbars"][number] & { isLast: boolean }) {
   const { model } = view.store;
   const { state } = view.picture;
   const voltage = getAnalog(state.buses, bus, BusColumn.voltage);
@@ -121,7 +205,7 @@ function BusbarSymbol({ busbar: { bus, x, y, width }, ...view }: ViewProps & { b
         ) : (
           <ValueText analog={voltage} unit="pu" x={labelX} y={y + 4} isAlarm={isAlarm} />
         )}
-        {baseKv > 0 && <text x={labelX} y={y + 20} class="muted">{`${baseKv} kV level`}</text>}
+        {baseKv > 0 && isLast && <text x={labelX} y={y + 20} class="muted">{`${baseKv} kV level`}</text>}
       </g>
     </Target>
   );
@@ -130,6 +214,16 @@ function BusbarSymbol({ busbar: { bus, x, y, width }, ...view }: ViewProps & { b
 function InjectionBay({ bay: { bus, x, y }, ...view }: ViewProps & { bay: Bay }) {
   const hasGenerator = view.store.model.busGenerators.get(bus).length > 0;
   const { buses } = view.picture.state;
+  if (!view.store.model.hasInjection(bus)) {
+    return (
+      <Target {...view} element={{ kind: "bus", index: bus }} description="shunt">
+        <path d={`M${x} ${y}v30h-7v26h14v-26h-7m0 26v12m-10 0h20m-16 5h12m-8 5h4`} class="conductor" />
+        <text x={x} y={y + 100} text-anchor="middle" class="muted">
+          shunt
+        </text>
+      </Target>
+    );
+  }
   return (
     <Target {...view} element={{ kind: "bus", index: bus }} description="net injection">
       <path d={`M${x} ${y}v60`} class="conductor" />
@@ -150,14 +244,14 @@ function InjectionBay({ bay: { bus, x, y }, ...view }: ViewProps & { bay: Bay })
 function BranchBay({ bay: { x, y, direction, isInternal }, end, ...view }: ViewProps & { bay: Bay; end: number }) {
   const { store, picture } = view;
   const { model } = store;
-  const [branch, breakerIndex] = [end >> 1, model.geometry.endBreaker[end]];
-  const breaker = breakerIndex < 0 ? undefined : picture.state.getBreaker(breakerIndex, store.ageS);
+  const branch = end >> 1;
   const getValue = (column: number) => getAnalog(picture.state.branches, branch, column);
   const loading = getValue(BranchColumn.loading);
   const remoteSubstation = model.getSubstation({ kind: "bus", index: model.geometry.endBus[end ^ 1] });
   const [breakerY, tipY] = [y + direction * BREAKER_OFFSET, y + direction * FEEDER_LENGTH];
   const textY = direction > 0 ? y + 27 : y - 53;
-  const openRemote = () => store.update({ diagramSubstation: remoteSubstation });
+  const element: ElementRef = { kind: "branch", index: branch };
+  const openRemote = () => store.update({ diagramSubstation: remoteSubstation, selection: element, focus: [element] });
   return (
     <g>
       {!isInternal && (
@@ -195,24 +289,33 @@ function BranchBay({ bay: { x, y, direction, isInternal }, end, ...view }: ViewP
         <ValueText analog={loading} unit="%" x={x + 20} y={textY + 30} isAlarm={loading.value > 100} />
       )}
       <g transform={`translate(${x} ${breakerY})`}>
-        {breaker ? (
-          <Target
-            {...view}
-            element={{ kind: "breaker", index: breakerIndex }}
-            description={`breaker ${describePosition(breaker.position)}, ${LABEL_NAMES[breaker.label]}`}
-          >
-            <rect x="-10" y="-10" width="20" height="20" class="halo" />
-            <BreakerSymbol breaker={breaker} />
-          </Target>
-        ) : (
-          isUnsensedEndOpen(picture.state, model.geometry, end) && <path d="M-7 -5h14M-7 5h14" class="conductor" />
-        )}
+        <EndSymbol {...view} end={end} />
       </g>
     </g>
   );
 }
 
-function BreakerKey({ position, label, title }: { position: number; label: number; title: string }) {
+function Level({ level: { bays, busbars, wirings, switches }, ...view }: ViewProps & { level: LevelLayout }) {
+  return (
+    <>
+      {bays.map((bay) =>
+        bay.end === undefined ? <InjectionBay {...view} bay={bay} /> : <BranchBay {...view} bay={bay} end={bay.end} />,
+      )}
+      {busbars.map((busbar) => (
+        <BusbarSymbol {...view} {...busbar} isLast={busbar === busbars.at(-1)} />
+      ))}
+      {wirings.map((wiring) => (
+        <NodeWiring {...view} wiring={wiring} />
+      ))}
+      {switches.map((item) => (
+        <SwitchSymbol {...view} {...item} />
+      ))}
+    </>
+  );
+}
+
+function BreakerKey(props: { position: number; label: number; title: string; isDisconnector?: boolean }) {
+  const { position, label, title } = props;
   const breaker = {
     position,
     label,
@@ -226,7 +329,7 @@ function BreakerKey({ position, label, title }: { position: number; label: numbe
   return (
     <li>
       <svg width="18" height="18" viewBox="-14 -14 28 28" aria-hidden="true">
-        <BreakerSymbol breaker={breaker} />
+        <BreakerSymbol breaker={breaker} isDisconnector={props.isDisconnector} />
       </svg>
       {title}
     </li>
@@ -237,17 +340,14 @@ export function Diagram({ substation, ...view }: ViewProps & { substation: numbe
   const { store } = view;
   const { model } = store;
   const element: ElementRef = { kind: "substation", index: substation };
-  const { width, height, busbars, bays, links } = useMemo(
-    () => layOutSubstation(model, substation),
-    [model, substation],
-  );
+  const { width, height, levels, links } = useMemo(() => layOutSubstation(model, substation), [model, substation]);
   const frame = useRef<HTMLDivElement>(null);
   const [frameSize, setFrameSize] = useState([width, height]);
-  /** Relative to the scale at which the whole diagram fits. */
-  const [zoom, setZoom] = useState(1);
+  /** 0 shows the whole diagram, however small its text. */
+  const [chosenScale, setChosenScale] = useState<number>();
   const fittedScale = Math.min(frameSize[0] / width, frameSize[1] / height, MAX_FITTED_SCALE);
-  const scale = fittedScale * zoom;
-  const zoomBy = (factor: number) => setZoom(Math.max(1, Math.min(zoom * factor, MAX_SCALE / fittedScale)));
+  const scale = Math.max(fittedScale, chosenScale ?? READABLE_SCALE);
+  const zoomBy = (factor: number) => setChosenScale(Math.min(scale * factor, MAX_SCALE));
   useLayoutEffect(() => {
     // The offset size includes the scroll bars, which come and go with the zoom.
     const observer = new ResizeObserver(() =>
@@ -256,10 +356,17 @@ export function Diagram({ substation, ...view }: ViewProps & { substation: numbe
     observer.observe(frame.current!);
     return () => observer.disconnect();
   }, []);
-  useLayoutEffect(() => setZoom(1), [substation]);
   useLayoutEffect(() => {
-    frame.current!.querySelector(".target.selected")?.scrollIntoView({ block: "center", inline: "center" });
-  }, [store.focus, scale]);
+    setChosenScale(undefined);
+    // The link that was followed has gone, and with it the keyboard's position.
+    if (document.activeElement === document.body)
+      frame.current!.querySelector<SVGElement>(".target.selected")?.focus({ preventScroll: true });
+  }, [substation]);
+  useLayoutEffect(() => {
+    const target = frame.current!.querySelector(".target.selected") ?? frame.current!.querySelector("text.name");
+    target?.scrollIntoView({ block: "center", inline: "center" });
+  }, [store.focus, substation, scale, ...frameSize]);
+  const hasSwitches = levels.some((level) => level.switches.length);
   const area = model.getArea(element);
   return (
     <section class="diagram-view" aria-label="One-line diagram">
@@ -278,7 +385,7 @@ export function Diagram({ substation, ...view }: ViewProps & { substation: numbe
           <button type="button" aria-label="Zoom out" onClick={() => zoomBy(1 / ZOOM_FACTOR)}>
             −
           </button>
-          <button type="button" onClick={() => setZoom(1)}>
+          <button type="button" onClick={() => setChosenScale(0)}>
             Fit
           </button>
         </div>
@@ -286,13 +393,21 @@ export function Diagram({ substation, ...view }: ViewProps & { substation: numbe
       <div
         class="diagram"
         ref={frame}
+        onPointerMove={({ buttons, pointerType, currentTarget, movementX, movementY }) => {
+          if (buttons === 1 && pointerType === "mouse") currentTarget.scrollBy(-movementX, -movementY);
+        }}
         onWheel={(event) => {
           if (!event.ctrlKey) return;
           event.preventDefault();
           zoomBy(ZOOM_FACTOR ** -Math.sign(event.deltaY));
         }}
       >
-        <svg viewBox={`0 0 ${width} ${height}`} width={Math.floor(scale * width)} height={Math.floor(scale * height)}>
+        <svg
+          key={substation}
+          viewBox={`0 0 ${width} ${height}`}
+          width={Math.floor(scale * width)}
+          height={Math.floor(scale * height)}
+        >
           {links.map(({ branch, path, x, y }) => (
             <>
               <Conductor {...view} branch={branch} path={path} />
@@ -305,15 +420,8 @@ export function Diagram({ substation, ...view }: ViewProps & { substation: numbe
               )}
             </>
           ))}
-          {bays.map((bay) =>
-            bay.end === undefined ? (
-              <InjectionBay {...view} bay={bay} />
-            ) : (
-              <BranchBay {...view} bay={bay} end={bay.end} />
-            ),
-          )}
-          {busbars.map((busbar) => (
-            <BusbarSymbol {...view} busbar={busbar} />
+          {levels.map((level) => (
+            <Level {...view} level={level} />
           ))}
         </svg>
       </div>
@@ -322,6 +430,14 @@ export function Diagram({ substation, ...view }: ViewProps & { substation: numbe
         <BreakerKey position={Position.open} label={Label.observed} title="Open" />
         <BreakerKey position={Position.closed} label={Label.inferred} title="Dashed frame: position inferred" />
         <BreakerKey position={0} label={Label.unknown} title="Position unknown" />
+        {hasSwitches && (
+          <>
+            <BreakerKey position={Position.closed} label={Label.observed} title="Disconnector" isDisconnector />
+            <li>NC, NO: assumed normally closed or open</li>
+            <li>Hollow line: de-energized</li>
+            <li>Lines join only at a dot</li>
+          </>
+        )}
         <li>
           <Marker name="conflict" />
           Report contradicted

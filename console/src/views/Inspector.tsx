@@ -1,6 +1,6 @@
 /** Everything that the displayed version says about the selected element, and what can be done with it. */
 
-import type { ElementRef } from "../data/model";
+import { type ElementRef, SwitchKind } from "../data/model";
 import { fetchElementSensors, findRejectionReason } from "../data/sensors";
 import {
   type Analog,
@@ -67,7 +67,7 @@ function ValueTable({ rows }: { rows: [name: string, analog: Analog, unit: Unit]
         </tbody>
       </table>
       {unknown && <Note>{`${unknown[0]} is unknown because ${REASON_TEXTS[unknown[1].reason]}.`}</Note>}
-      {hasCritical && <Note>† Rests on one sensor that no other reading can check.</Note>}
+      {hasCritical && <Note>† Rests on one sensor or status that no other reading can check.</Note>}
     </>
   );
 }
@@ -224,7 +224,10 @@ function BreakerDetails({ index, ...view }: DetailProps) {
       <Section title="Position">
         <p class="verdict">
           <svg width="34" height="34" viewBox="-14 -14 28 28" aria-hidden="true">
-            <BreakerSymbol breaker={breaker} />
+            <BreakerSymbol
+              breaker={breaker}
+              isDisconnector={model.getSwitchKind(end >> 1) === SwitchKind.disconnector}
+            />
           </svg>
           <strong class={breaker.label ? undefined : "unknown"}>{describePosition(breaker.position)}</strong>
           <LabelBadge label={breaker.label} />
@@ -324,11 +327,16 @@ function AreaDetails({ store, picture, index }: DetailProps) {
 }
 
 function SubstationDetails({ index, ...view }: DetailProps) {
+  const { model } = view.store;
+  const isListed = (bus: number) => model.geometry.isBusbar[bus] || model.hasInjection(bus);
   return (
     <Section title="Buses">
-      {view.store.model.substationBuses.get(index).map((bus) => (
-        <BusRow {...view} index={bus} />
-      ))}
+      {model.substationBuses
+        .get(index)
+        .filter(isListed)
+        .map((bus) => (
+          <BusRow {...view} index={bus} />
+        ))}
     </Section>
   );
 }

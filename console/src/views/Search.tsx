@@ -1,12 +1,27 @@
 /** The search box. */
 
 import { useEffect, useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
+import { ApiError } from "../data/api";
 import type { ElementRef } from "../data/model";
 import { prepareSearch, searchElements } from "../data/search";
+import { fetchSensors, findSensorElement } from "../data/sensors";
 import type { Store } from "../store";
 import { growLimit, More } from "./lists";
+import { useLoaded } from "./loading";
 
 const INITIAL_RESULT_COUNT = 12;
+const MAX_SENSOR_ID_LENGTH = 256;
+
+async function findSensor({ api, model }: Store, sensorId: string): Promise<ElementRef[]> {
+  if (!sensorId || sensorId.length > MAX_SENSOR_ID_LENGTH) return [];
+  try {
+    const sensors = await fetchSensors(api, model, { sensor_id: sensorId });
+    return sensors.flatMap((sensor) => findSensorElement(model, sensor) ?? []);
+  } catch (error) {
+    if (error instanceof ApiError && error.status === 404) return [];
+    throw error;
+  }
+}
 
 export function Search({ store }: { store: Store }) {
   const [query, setQuery] = useState("");
@@ -15,7 +30,12 @@ export function Search({ store }: { store: Store }) {
   const [chosenIndex, setChosenIndex] = useState<number>();
   const [input, list] = [useRef<HTMLInputElement>(null), useRef<HTMLUListElement>(null)];
   const { model } = store;
-  const { elements, exactCount } = useMemo(() => searchElements(model, query), [model, query]);
+  const found = useMemo(() => searchElements(model, query), [model, query]);
+  // The model has no sensor IDs, apart from those of breakers.
+  const sensorId = found.exactCount ? "" : query.trim();
+  const sensor = useLoaded(`${model.document.model_hash} ${sensorId}`, () => findSensor(store, sensorId));
+  const { exactCount } = found;
+  const elements = sensor.value?.length ? [...sensor.value, ...found.elements] : found.elements;
   useEffect(() => prepareSearch(model), [model]);
   const results = elements.slice(0, limit);
   // Enter must not guess among several exact matches.
@@ -69,7 +89,11 @@ export function Search({ store }: { store: Store }) {
               </small>
             </li>
           ))}
-          {!results.length && <li class="hint">Nothing matches.</li>}
+          {sensor.value?.length ? <li class="hint">{`The first is the element of the sensor ${sensorId}.`}</li> : null}
+          {sensor.error && <li class="hint">{`The sensors could not be searched. ${sensor.error}`}</li>}
+          {!results.length && !sensor.error && (
+            <li class="hint">{sensor.value ? "Nothing matches." : "Searching the sensors…"}</li>
+          )}
           {elements.length > limit && (
             <li class="hint">
               <More count={elements.length} shownCount={limit} onClick={() => setLimit(growLimit(limit))} />

@@ -62,13 +62,20 @@ export function describePosition(position: number): string {
 }
 
 /** A breaker, centred on the origin: filled if closed, hollow if open, dashed if inferred, a diamond if unknown. */
-export function BreakerSymbol({ breaker }: { breaker: Breaker }) {
+export function BreakerSymbol({ breaker, isDisconnector }: { breaker: Breaker; isDisconnector?: boolean }) {
   const isKnown = breaker.label !== Label.unknown;
   const badge = breaker.flags & Flag.conflict ? "conflict" : breaker.flags & Flag.override ? "override" : undefined;
   return (
     <g class={breaker.label === Label.simulated ? "breaker simulated" : "breaker"}>
       {isKnown ? (
-        <rect x="-8" y="-8" width="16" height="16" class={breaker.position === Position.open ? "open" : "closed"} />
+        <rect
+          x="-8"
+          y="-8"
+          width="16"
+          height="16"
+          rx={isDisconnector ? 8 : 0}
+          class={breaker.position === Position.open ? "open" : "closed"}
+        />
       ) : (
         <g transform="translate(-13 -13)">
           <Marker name="unknownBus" size={26} />

@@ -1,8 +1,8 @@
-/** Lays out a substation's one-line diagram: rows of busbars from the highest voltage down, with a bay per connection. */
+/** Lays out a substation's one-line diagram: rows of voltage levels from the highest down, and the branches between them. */
 
 import { BranchKind, type GridModel } from "../data/model";
+import { type Bay, layOutLevel, type LevelLayout } from "./switchgearLayout";
 
-export const BAY_WIDTH = 176;
 export const BREAKER_OFFSET = 30;
 export const FEEDER_LENGTH = 96;
 const LINK_STUB_LENGTH = 84;
@@ -10,26 +10,7 @@ const FEEDER_SPACE = 145;
 const LANE_HEIGHT = 16;
 const BUS_LABEL_WIDTH = 170;
 const MARGIN = 24;
-const OVERLAP_SHIFT = 44;
-
-export interface Bay {
-  /** The branch end; undefined for the bus's injection. */
-  end?: number;
-  bus: number;
-  x: number;
-  y: number;
-  /** -1 if the bay extends upwards from its busbar, and 1 if downwards. */
-  direction: number;
-  /** Whether the branch's other end is in this substation too. */
-  isInternal: boolean;
-}
-
-export interface Busbar {
-  bus: number;
-  x: number;
-  y: number;
-  width: number;
-}
+const OVERLAP_SHIFT = 24;
 
 export interface Link {
   branch: number;
@@ -42,8 +23,7 @@ export interface Link {
 export interface DiagramLayout {
   width: number;
   height: number;
-  busbars: Busbar[];
-  bays: Bay[];
+  levels: LevelLayout[];
   links: Link[];
 }
 
@@ -56,12 +36,12 @@ function assignRows(model: GridModel, buses: number[]): Map<number, number> {
     buses: { base_kv },
     branches,
   } = model.document;
-  const rows = new Map<number, number>();
+  const [rows, members] = [new Map<number, number>(), new Set(buses)];
   for (const root of buses.toSorted((left, right) => base_kv[right] - base_kv[left])) {
     const queue: [bus: number, row: number][] = [[root, 0]];
     while (queue.length) {
       const [bus, row] = queue.shift()!;
-      if (rows.has(bus) || !buses.includes(bus)) continue;
+      if (rows.has(bus) || !members.has(bus)) continue;
       rows.set(bus, row);
       for (const end of model.busEnds.get(bus)) {
         if (branches.kind[end >> 1] === BranchKind.coupler) queue.unshift([model.geometry.endBus[end ^ 1], row]);
@@ -77,49 +57,65 @@ function hasOverlap(bays: Bay[], upperBays: Bay[]): boolean {
   const uppers = upperBays.filter((bay) => bay.isInternal && bay.direction > 0);
   return bays.some(
     (bay) =>
-      bay.direction < 0 && uppers.some((upper) => Math.abs(upper.x - bay.x) < 20 && upper.end !== (bay.end! ^ 1)),
+      bay.direction < 0 && uppers.some((upper) => Math.abs(upper.x - bay.x) < 13 && upper.end !== (bay.end! ^ 1)),
   );
 }
 
+function listBays(model: GridModel, bus: number, rows: Map<number, number>): Bay[] {
+  const row = rows.get(bus)!;
+  const ends = model.busEnds.get(bus).filter((end) => !model.getSwitchKind(end >> 1));
+  const bays = ends.map((end): Bay => {
+    const farRow = rows.get(model.geometry.endBus[end ^ 1]);
+    const isUpward = farRow === undefined ? row === 0 : farRow < row;
+    return { end, bus, x: 0, y: 0, direction: isUpward ? -1 : 1, isInternal: farRow !== undefined };
+  });
+  bays.sort((left, right) => Number(right.isInternal) - Number(left.isInternal));
+  if (model.hasInjection(bus) || model.hasShunt(bus)) bays.push({ bus, x: 0, y: 0, direction: 1, isInternal: false });
+  return bays;
+}
+
+function moveLevel(level: LevelLayout, dx: number, dy: number): void {
+  const points = level.wirings.flatMap(({ lines, junctions }) => [...lines.flat(), ...junctions]);
+  for (const point of new Set([...points, ...level.busbars, ...level.switches, ...level.bays])) {
+    point.x += dx;
+    point.y += dy;
+  }
+}
+
 export function layOutSubstation(model: GridModel, substation: number): DiagramLayout {
-  const { substation_index, is_zero_injection } = model.document.buses;
-  const { endBus } = model.geometry;
-  const buses = model.substationBuses.get(substation);
-  const rows = assignRows(model, buses);
+  const rows = assignRows(model, model.substationBuses.get(substation));
+  const members = model.listLevels(substation);
   let upperBays: Bay[] = [];
-  const layout: DiagramLayout = { width: 0, height: MARGIN, busbars: [], bays: [], links: [] };
+  const layout: DiagramLayout = { width: 0, height: MARGIN, levels: [], links: [] };
   const laneYByBranch = new Map<number, number>();
   for (let row = 0; row <= Math.max(...rows.values()); row++) {
-    const bays: Bay[] = [];
-    const busbars: Busbar[] = [];
+    const levels: LevelLayout[] = [];
     let x = MARGIN;
-    for (const bus of buses.filter((member) => rows.get(member) === row)) {
-      const busBays: Bay[] = model.busEnds.get(bus).map((end) => {
-        const isInternal = substation_index[endBus[end ^ 1]] === substation;
-        const isUpward = isInternal ? rows.get(endBus[end ^ 1])! < row : row === 0;
-        return { end, bus, x: 0, y: 0, direction: isUpward ? -1 : 1, isInternal };
-      });
-      busBays.sort((left, right) => Number(right.isInternal) - Number(left.isInternal));
-      if (!is_zero_injection[bus]) busBays.push({ bus, x: 0, y: 0, direction: 1, isInternal: false });
-      const sides = [-1, 1].map((direction) => busBays.filter((bay) => bay.direction === direction));
-      const barX = x + BUS_LABEL_WIDTH;
-      for (const side of sides) side.forEach((bay, slot) => (bay.x = barX + (slot + 0.35) * BAY_WIDTH));
-      const width = BAY_WIDTH * Math.max(1, ...sides.map((side) => side.length));
-      busbars.push({ bus, x: barX, y: 0, width });
-      bays.push(...busBays);
-      x = barX + width;
+    for (const buses of members.filter(([bus]) => rows.get(bus) === row)) {
+      const level = layOutLevel(
+        model,
+        buses,
+        buses.flatMap((bus) => listBays(model, bus, rows)),
+      );
+      moveLevel(level, x + BUS_LABEL_WIDTH, 0);
+      levels.push(level);
+      x += BUS_LABEL_WIDTH + level.width + MARGIN;
     }
+    const bays = levels.flatMap((level) => level.bays);
     while (hasOverlap(bays, upperBays)) {
-      for (const item of [...bays, ...busbars]) item.x += OVERLAP_SHIFT;
+      for (const level of levels) moveLevel(level, OVERLAP_SHIFT, 0);
       x += OVERLAP_SHIFT;
     }
     upperBays = bays;
     const measureSide = (direction: number) => {
       const side = bays.filter((bay) => bay.direction === direction);
-      return side.some((bay) => !bay.isInternal) ? FEEDER_SPACE : side.length ? LINK_STUB_LENGTH : 2 * MARGIN;
+      const extent = Math.max(...levels.map((level) => (direction < 0 ? -level.top : level.bottom)));
+      return (
+        extent + (side.some((bay) => !bay.isInternal) ? FEEDER_SPACE : side.length ? LINK_STUB_LENGTH : 2 * MARGIN)
+      );
     };
     const y = layout.height + measureSide(-1);
-    for (const item of [...bays, ...busbars]) item.y = y;
+    for (const level of levels) moveLevel(level, 0, y);
     layout.height = y + measureSide(1);
     for (const { end, isInternal, direction } of bays) {
       if (!isInternal || direction < 0 || laneYByBranch.has(end! >> 1)) continue;
@@ -127,15 +123,15 @@ export function layOutSubstation(model: GridModel, substation: number): DiagramL
       layout.height += LANE_HEIGHT;
     }
     layout.height += MARGIN;
-    layout.width = Math.max(layout.width, x + 3 * MARGIN);
-    layout.bays.push(...bays);
-    layout.busbars.push(...busbars);
+    layout.width = Math.max(layout.width, x + MARGIN);
+    layout.levels.push(...levels);
   }
+  const bays = layout.levels.flatMap((level) => level.bays);
   for (const [branch, laneY] of laneYByBranch) {
-    const ends = layout.bays.filter((bay) => bay.end !== undefined && bay.end >> 1 === branch);
+    const ends = bays.filter((bay) => bay.end !== undefined && bay.end >> 1 === branch);
     const [upper, lower] = ends.sort((left, right) => left.y - right.y);
     const path = `M${upper.x} ${upper.y}V${laneY}H${lower.x}V${lower.y}`;
-    const isLevel = upper.y === lower.y;
+    const isLevel = upper.direction === lower.direction;
     const [x, y] = isLevel ? [(upper.x + lower.x) / 2, laneY] : [lower.x, lower.y - LINK_STUB_LENGTH - 8];
     layout.links.push({ branch, path, x, y });
   }

@@ -86,6 +86,8 @@ class BusColumns(msgspec.Struct):
     is_zero_injection: list[bool]
     source_id: list[str] = []
     """The identifiers of a RAW, CGMES or XIIDM file. The list is empty for other models, as are those below."""
+    has_shunt: list[bool] = []
+    """Empty unless the model has switches."""
 
 
 class BranchColumns(msgspec.Struct):

@@ -105,13 +105,15 @@ def _describe_scenario(bus_count: int, is_in_order: bool) -> dict[str, object]:
             "sensor_count": 14 * bus_count,
             "gateway_count": bus_count // 20,
             "area_count": max(4, bus_count // 125),
+            "substations": "mixed",
         },
         "traffic": {"readings_per_s": 10 * bus_count, "flush_interval_ms": 100},
         "impairments": {
             "fraction": 0.05,
             "kinds": ["duplicated"] if is_in_order else ["late", "reordered", "duplicated", "lost"],
         },
-        "events": {"flows_per_s": 0.5, "load_steps_per_s": 1.0, "breaker_operations_per_s": 0.3, "hold_s": 20},
+        "events": {"flows_per_s": 0.5, "load_steps_per_s": 1.0, "breaker_operations_per_s": 0.3, "hold_s": 20}
+        | {"bus_split_fraction": 0.1, "busbar_transfers_per_s": 0.1},
         "region_events": [outage],
         "corruptions": [{"kind": "gross", "count": 3}],
     }

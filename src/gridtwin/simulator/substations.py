@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 
 from gridtwin.arrays import IndexArray
-from gridtwin.model.grid import Branches, BranchKind, Grid, SwitchKind, get_end_buses
+from gridtwin.model.grid import Branches, BranchKind, Grid, SwitchKind, find_shunt_buses, get_end_buses
 from gridtwin.model.sensors import SensorKind, Sensors
 from gridtwin.model.settings import TAP_PARAMETERS
 from gridtwin.model.tables import concatenate_tables, join_text, select_rows
@@ -82,9 +82,7 @@ def add_substations(grid: Grid, sensors: Sensors, seed: int, layout: str | None 
     buses, ends, bus_count = grid.buses, get_end_buses(grid), len(grid.buses)
     has_generator = np.bincount(grid.generators.bus_index, minlength=bus_count) > 0
     has_load = (buses.load_p_mw != 0) | (buses.load_q_mvar != 0) | (~buses.is_zero_injection & ~has_generator)
-    has_shunt = (buses.shunt_conductance_pu != 0) | (buses.shunt_susceptance_pu != 0)
-    has_shunt[grid.shunt_steps.bus_index] = True
-    equipment = [np.flatnonzero(mask) for mask in (has_load, has_generator, has_shunt)]
+    equipment = [np.flatnonzero(mask) for mask in (has_load, has_generator, find_shunt_buses(grid))]
     bay_bus = np.concatenate([ends.ravel(), *equipment])
     bay_counts, switchgear = np.bincount(bay_bus, minlength=bus_count), _Switchgear(bus_count)
     names = np.random.default_rng([seed, 7]).choice(LAYOUTS, bus_count, p=_LAYOUT_SHARES)
@@ -105,7 +103,10 @@ def add_substations(grid: Grid, sensors: Sensors, seed: int, layout: str | None 
     numbers = np.arange(1, len(node_bus) - bus_count + 1)
     nodes = select_rows(buses, node_bus, is_zero_injection=np.ones(len(node_bus), np.bool_))
     nodes.id[bus_count:] = 10 ** len(str(buses.id.max())) + numbers
-    nodes = replace(nodes, name=np.concatenate([buses.name, join_text(nodes.name[bus_count:], b" N", numbers)]))
+    is_busbar = np.arange(len(nodes)) < bus_count
+    is_busbar[switchgear.second_busbar] = True
+    suffixes = np.where(is_busbar[bus_count:], b" II", join_text(b" N", numbers))
+    nodes = replace(nodes, name=np.concatenate([buses.name, join_text(nodes.name[bus_count:], suffixes)]))
     for targets, columns in (
         (load_node, ("load_p_mw", "load_q_mvar")),
         (generator_node, ("is_slack",)),
@@ -116,8 +117,6 @@ def add_substations(grid: Grid, sensors: Sensors, seed: int, layout: str | None 
             getattr(nodes, name)[targets] = getattr(buses, name)
     nodes.is_zero_injection[load_node[has_load]] = False
     nodes.is_zero_injection[generator_node[grid.generators.bus_index[grid.generators.is_in_service]]] = False
-    is_busbar = np.arange(len(nodes)) < bus_count
-    is_busbar[switchgear.second_busbar] = True
     nodes.min_voltage_pu[~is_busbar], nodes.max_voltage_pu[~is_busbar] = 0.0, np.inf  # One alarm for each busbar.
     lines = replace(grid.branches, from_bus_index=parts[0][::2].copy(), to_bus_index=parts[0][1::2].copy())
     result = Grid(
