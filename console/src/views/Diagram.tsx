@@ -342,6 +342,7 @@ export function Diagram({ substation, ...view }: ViewProps & { substation: numbe
   const element: ElementRef = { kind: "substation", index: substation };
   const { width, height, levels, links } = useMemo(() => layOutSubstation(model, substation), [model, substation]);
   const frame = useRef<HTMLDivElement>(null);
+  const shownSubstation = useRef(substation);
   const [frameSize, setFrameSize] = useState([width, height]);
   /** 0 shows the whole diagram, however small its text. */
   const [chosenScale, setChosenScale] = useState<number>();
@@ -359,8 +360,9 @@ export function Diagram({ substation, ...view }: ViewProps & { substation: numbe
   useLayoutEffect(() => {
     setChosenScale(undefined);
     // The link that was followed has gone, and with it the keyboard's position.
-    if (document.activeElement === document.body)
+    if (document.activeElement === document.body && shownSubstation.current !== substation)
       frame.current!.querySelector<SVGElement>(".target.selected")?.focus({ preventScroll: true });
+    shownSubstation.current = substation;
   }, [substation]);
   useLayoutEffect(() => {
     const target = frame.current!.querySelector(".target.selected") ?? frame.current!.querySelector("text.name");
