@@ -6,6 +6,7 @@ from unittest.mock import Mock
 from gridtwin.log.blobs import BlobRef
 from gridtwin.model.state import create_unknown_state
 from gridtwin.pipeline.parts import KEYFRAME_INTERVAL, MAX_KEYFRAME_DELAY, RESULT_PASS_COUNT, PartWriter
+from gridtwin.simulator.synthetic import create_synthetic_grid
 
 
 class BlobList(list):
@@ -21,7 +22,7 @@ async def store_part(writer, checkpoint=b"", cut=b"", is_urgent=False):
 
 
 def create_writer(blobs, readers=()):
-    return PartWriter(blobs, readers, 100.0, 0.0, [0])
+    return PartWriter(blobs, readers, create_synthetic_grid(100, 1), 0.0, [0])
 
 
 async def test_an_unchanged_part_is_stored_once_and_still_has_the_new_cut():
