@@ -64,7 +64,9 @@ class Subject:
         start_s = time.thread_time()
         states = []  # asyncio.run formats its task's result, which takes longer than the attempt.
         asyncio.run(self._estimate(frames, states))
-        self._keyframes = self._keyframes or [encode_keyframe(state, 100.0, has_switches(system.grid))[0] for state in states]
+        self._keyframes = self._keyframes or [
+            encode_keyframe(state, 100.0, has_switches(system.grid))[0] for state in states
+        ]
         solved_s = time.thread_time()
         size = sum(map(len, map(encode_delta, self._keyframes, states)))
         row = {"total": time.thread_time() - start_s, "estimator": solved_s - start_s - sum(stages_s.values())}
