@@ -25,6 +25,15 @@ in 3.2 and 4.0% of the versions at intervals of 50 ms (seeds 1 and 2), and in 3.
 
 Making the tap wait for a second reading was not tried. It would delay real taps, and needs the generated instances to judge.
 
+## Ratios near 50 are trips in a region that has just gone silent
+
+Two full storms of seed 9301 had an `error_ratio` of 47 and 49, with a median sample of 1.05 and no violation. The first guess was again a version at a step. A replay around the five
+sample times shows otherwise: a region's gateways go offline at 20.00 s, a feeder inside it trips at 20.29 s, and the sample is at 20.8 s. Until 1.1 s after their last flush
+the gateways' readings count, so four dead buses have 1.03 pu. The norm of the voltage errors is 2.05 pu for that second, and 0.02 otherwise. The reference is given the true topology.
+
+This is the trip between silent gateways that the manual lists as undetectable. We did not check whether a distant meter shows it by over 3 sigma, so it is not shown undecidable, and it counts as a miss.
+A shorter wait would narrow the second but not close it, and would blank regions at each brief stall. Seed 9201's ratio of 52 was not replayed.
+
 ## Sigmas at the time of a step were too narrow (E40)
 
 In that version no periodic reading shows the step. The [lag term](sigma-calibration.md) is a mean over time, plus a multiple of the movement that has been seen, and here the least has been seen.
