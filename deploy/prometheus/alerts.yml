@@ -177,6 +177,23 @@ groups:
         annotations:
           summary: "Most areas have lost their telemetry."
 
+      - alert: GridtwinVoltagesUnknown
+        expr: >-
+          sum(gridtwin_estimate_values{quantity="voltage", label="unknown"})
+          > 0.2 * sum(gridtwin_estimate_values{quantity="voltage"})
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 20% of the voltages are unknown; `gridtwin model check` shows those that no sensor determines."
+
+      - alert: GridtwinEstimateNotConverging
+        expr: >-
+          sum(gridtwin_estimate_unconverged_areas) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The solve does not converge in {{ $value }} areas, which suggests an error in the model."
+
       - alert: GridtwinAlarmsStale
         expr: >-
           min(gridtwin_alarm_age_seconds) > 5

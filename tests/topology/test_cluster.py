@@ -1,20 +1,29 @@
 """Switching in node-breaker substations on a running cluster, as gateways and an operator see it."""
 
+import asyncio
+from collections import Counter
 from dataclasses import replace
 
 import numpy as np
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
 
 from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.initialization import get_profile_path, initialize_cluster
 from gridtwin.cluster.layout import Layout
 from gridtwin.cluster.supervisor import Supervisor
+from gridtwin.model.importers import read_model
+from gridtwin.model.power_flow import solve_power_flow
 from gridtwin.model.sensors import Position, SensorKind
 from gridtwin.model.state import Label, Reason, concatenate_states
 from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol.what_if import Action
 from gridtwin.runtime.config import EstimationConfig
+from gridtwin.runtime.config_file import load_config
+from gridtwin.runtime.profile import load_profile
 from gridtwin.simulator.substations import BayFinder
 from gridtwin.verification.model_edits import EditedModel
+from tests.cluster.test_commands import fetch_url
 from tests.polling import TIMEOUT_S
 from tests.rollout.support import SteadyField, run_command, save_model, wait_until
 from tests.topology.support import (
@@ -46,6 +55,17 @@ class SwitchingField(SteadyField):
 
 def get_state(update):
     return concatenate_states([update.get_state(area) for area in update.areas])
+
+
+def read_worker_metrics(config_path):
+    """Return the sum of each `gridtwin_estimate_` gauge, by the rest of its name and its labels."""
+    sums, credential = Counter(), load_profile(get_profile_path(config_path, "viewer")).credential
+    for node in load_config(config_path).get_nodes("worker"):
+        text = fetch_url(f"http://{node.monitoring_address.host}:{node.monitoring_address.port}/metrics", credential)[1]
+        for family in text_string_to_metric_families(text):
+            for sample in family.samples if family.name.startswith("gridtwin_estimate_") else ():
+                sums[family.name.removeprefix("gridtwin_estimate_"), *sample.labels.values()] += sample.value
+    return sums
 
 
 def is_complete(state):
@@ -116,8 +136,18 @@ async def test_transfer_split_stuck_status_and_hand_operated_coupler(tmp_path):
             assert (job.result.cannot_answer, job.result.lost_mw) == (None, 0)
 
             field.operate_switches(system, [*pair, manual])
-            await client.report_breaker(manual_id, "open", reason="opened by hand", duration_s=3600)
+            report = await client.report_breaker(manual_id, "open", reason="opened by hand", duration_s=None)
             await wait_for_state(has_position(manual, Position.OPEN))
+            assert report.is_until_withdrawn
+            assert await client.list_overrides() == [report]
+
+            (path := tmp_path / "split_study.m").write_bytes(await client.export_state("study", version=split.version))
+            flow = solve_power_flow(read_model(path).grid)
+            assert np.abs(flow.voltage_pu).min() == pytest.approx(split_case.bus_truth[:, 0].min(), abs=0.002)
+            metrics = await asyncio.to_thread(read_worker_metrics, config_path)
+            voltages = {key[1]: count for key, count in metrics.items() if key[0] == "values" and key[2] == "voltage"}
+            assert (sum(voltages.values()), voltages["unknown"]) == (len(system.grid.buses), 0)
+            assert (metrics["areas",], metrics["unconverged_areas",]) == (2, 0)
 
             sensors = replace(system.sensors, sigma=1.1 * system.sensors.sigma)
             path = save_model(EditedModel(system.grid, sensors), tmp_path / "next")

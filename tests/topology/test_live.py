@@ -1,6 +1,8 @@
 """Switching sequences in live attempts on two workers."""
 
+from concurrent.futures import Executor, Future
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 import pytest
@@ -76,6 +78,30 @@ def test_busbar_split_expands_its_group_on_all_workers(monkeypatch, max_immediat
         assert_no_false_value(*workers.run(1, [coupler])[0])
     assert_settles(workers.run(6, [coupler]))
     assert_settles(workers.run(8))
+
+
+class ManualExecutor(Executor):
+    def __init__(self):
+        self.jobs = []
+
+    def submit(self, function, *arguments):
+        self.jobs.append((future := Future(), partial(function, *arguments)))
+        return future
+
+
+def test_attempts_go_on_until_the_executor_of_every_worker_has_built_the_next_reduction(monkeypatch):
+    monkeypatch.setattr(estimator, "MAX_IMMEDIATE_BUS_COUNT", 0)
+    workers = start_workers(system := create_substations("double_busbar"))
+    workers.estimators[0]._executor = workers.estimators[1]._executor = executor = ManualExecutor()
+    operated = [find_loaded_coupler(system)]
+    for index in range(2):
+        assert_settles(workers.run(6, operated), is_complete=False)
+        assert [len(item.expanded_groups) for item in workers.estimators] == [0, 0]
+        future, build_variant = executor.jobs[index]
+        future.set_result(build_variant())
+    assert_settles(workers.run(8, operated))
+    assert [len(item.expanded_groups) for item in workers.estimators] == [1, 1]
+    assert len(executor.jobs) == 2
 
 
 def test_split_gives_no_false_value_while_its_expansion_is_being_prepared(monkeypatch):

@@ -31,7 +31,7 @@ export interface ModelDocument {
     source_id?: string[];
     switch_kind?: number[];
   };
-  breakers: { id: string[]; branch_index: number[]; side: number[]; gateway_index: number[] };
+  breakers: { id: string[]; branch_index: number[]; side: number[]; gateway_index: number[]; is_manual?: boolean[] };
   generators: { id: number[]; bus_index: number[] };
   /** A row for each step of each switched shunt. */
   shunts: { id: number[]; bus_index: number[] };

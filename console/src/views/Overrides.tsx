@@ -12,6 +12,7 @@ import { type Loaded, LoadedContent, LoadError, useCommandError, useLoaded } fro
 const POLL_INTERVAL_MS = 3000;
 const DURATIONS = { "15 minutes": 900, "1 hour": 3600, "4 hours": 14_400, "12 hours": 43_200, "24 hours": 86_400 };
 const DEFAULT_DURATION_S = 3600;
+const UNTIL_WITHDRAWN = "until withdrawn";
 const MAX_REASON_LENGTH = 500;
 
 type OverrideKind = "breaker_position" | "suppression";
@@ -25,6 +26,7 @@ interface Override {
   created_at: string;
   expires_at: string;
   overruled_at: string | null;
+  is_until_withdrawn?: boolean;
 }
 
 function useOverrides(store: Store): Loaded<Override[]> {
@@ -80,8 +82,11 @@ function OverrideForm({ store, kind, sensorId, element, current, isWithdrawal, o
   const isCancelled = useRef(false);
   const [seen, setSeen] = useState(current);
   const newer = phase === "editing" && current?.created_at !== seen?.created_at ? current : undefined;
-  const [duration, setDuration] = useState(drafts.get(draftKey)?.fields.duration ?? String(DEFAULT_DURATION_S));
   const isReport = kind === "breaker_position" && !isWithdrawal;
+  const isManual = isReport && store.model.document.breakers.is_manual?.[element!.index];
+  const [duration, setDuration] = useState(
+    drafts.get(draftKey)?.fields.duration ?? (isManual ? UNTIL_WITHDRAWN : String(DEFAULT_DURATION_S)),
+  );
   const submit = async (form: FormData) => {
     const { time } = await store.api.getJson<{ time: string }>("/v1/time");
     if (isCancelled.current) return;
@@ -91,7 +96,7 @@ function OverrideForm({ store, kind, sensorId, element, current, isWithdrawal, o
       sensor_id: sensorId,
       position: form.get("position"),
       reason: form.get("reason"),
-      duration_s: Number(form.get("duration")),
+      duration_s: form.get("duration") === UNTIL_WITHDRAWN ? null : Number(form.get("duration")),
       created_at: time,
       replaces: seen?.created_at ?? null,
     });
@@ -139,6 +144,7 @@ function OverrideForm({ store, kind, sensorId, element, current, isWithdrawal, o
             {Object.entries(DURATIONS).map(([title, seconds]) => (
               <option value={seconds}>{title}</option>
             ))}
+            {isManual && <option value={UNTIL_WITHDRAWN}>Never: it lasts until withdrawn</option>}
           </select>
         </label>
       )}
@@ -225,7 +231,7 @@ function OverrideCard({ override, onChange, ...view }: ViewProps & { override: O
             <span class={effect === "applied" ? "tag manual" : "tag warning"}>{effect}</span>
           </strong>
           <span>{reason}</span>
-          <small>{`by ${author} at ${formatDateTime(Date.parse(created_at))}, until ${formatDateTime(Date.parse(expires_at))}`}</small>
+          <small>{`by ${author} at ${formatDateTime(Date.parse(created_at))}, until ${override.is_until_withdrawn ? "withdrawn" : formatDateTime(Date.parse(expires_at))}`}</small>
           {explanation && <span>{explanation}</span>}
         </div>
         {canOverride(store) && !isWithdrawing && (

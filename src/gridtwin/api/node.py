@@ -12,6 +12,7 @@ from gridtwin.api import limits
 from gridtwin.api.application import create_application
 from gridtwin.api.contingency_alarms import ContingencyAlarms
 from gridtwin.api.links import register_link_check
+from gridtwin.api.renewals import renew_crew_reports
 from gridtwin.api.services import Services
 from gridtwin.api.silence import export_silence_metrics
 from gridtwin.log.blobs import BlobStore
@@ -72,6 +73,7 @@ async def run_node(context: NodeContext) -> None:
         group.create_task(services.run())
         group.create_task(export_silence_metrics(services.heads, services.reader))
         group.create_task(services.alarms.run())
+        group.create_task(renew_crew_reports(services))
         group.create_task(ContingencyAlarms(services).run())
         group.create_task(services.audit.run_archiving())
         context.set_ready()

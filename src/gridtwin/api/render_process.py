@@ -18,7 +18,7 @@ from gridtwin.api.render_jobs import (
     RenderState,
     RenderViolations,
 )
-from gridtwin.model.export import create_header, export_state
+from gridtwin.model.export import create_header
 from gridtwin.model.export.json_state import JsonEncoder
 from gridtwin.model.state import State, concatenate_states
 from gridtwin.model.storage import ModelLocation
@@ -27,6 +27,7 @@ from gridtwin.protocol.alarms import Condition
 from gridtwin.runtime.jobs import prepare_child, serve_jobs
 from gridtwin.runtime.priority import Priority
 from gridtwin.runtime.process import release_freed_memory
+from gridtwin.study_cases import export_state
 from gridtwin.versions.codec import decode_keyframe, decode_state
 
 MAX_MODEL_COUNT = 1

@@ -8,6 +8,7 @@ import typer
 
 from gridtwin.cli import model_changes, model_checks
 from gridtwin.cli.model_options import FrequencyOption, ModelArgument, SensorsOption, refuse_input_as_output
+from gridtwin.cli.options import EXPORT_HELP
 from gridtwin.runtime.process import suspend_garbage_collection
 
 AreasOption = Annotated[
@@ -20,9 +21,7 @@ def estimate_state(
     model: ModelArgument,
     output: Annotated[
         Path,
-        typer.Option(
-            "--output", "-o", help="A .json, .csv, .parquet, .arrow or .m file, or - for JSON on standard output."
-        ),
+        typer.Option("--output", "-o", help=f"{EXPORT_HELP} With -, JSON goes to standard output."),
     ],
     sensors: SensorsOption = None,
     readings: Annotated[Path | None, typer.Option(help="The reading CSV.")] = None,
@@ -37,10 +36,11 @@ def estimate_state(
     ] = False,
 ) -> None:
     """Estimate the state once from files, in one process."""
-    from gridtwin.model.export import export_state, get_file_format
+    from gridtwin.model.export import get_file_format
     from gridtwin.model.files import write_file
     from gridtwin.model.state import Label
     from gridtwin.model.times import format_time, parse_time
+    from gridtwin.study_cases import export_state
 
     file_format = get_file_format(output)
     as_of_us = None if as_of is None else parse_time(as_of, "--as-of")

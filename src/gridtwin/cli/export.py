@@ -6,11 +6,12 @@ from typing import Annotated
 import typer
 
 from gridtwin.cli.client_options import AreasOption, ProfileOption, parse_areas
+from gridtwin.cli.options import EXPORT_HELP
 
 
 def export_version(
     profile: ProfileOption,
-    output: Annotated[Path, typer.Option(help="The suffix selects the format: .json, .csv, .parquet, .arrow or .m.")],
+    output: Annotated[Path, typer.Option(help=EXPORT_HELP)],
     version: Annotated[int | None, typer.Option(help="A stored version; by default the latest.")] = None,
     areas: AreasOption = None,
 ) -> None:

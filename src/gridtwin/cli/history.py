@@ -10,6 +10,7 @@ import msgspec
 import typer
 
 from gridtwin.cli.client_options import AreasOption, ProfileOption, parse_areas
+from gridtwin.cli.options import EXPORT_HELP
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.times import format_time, parse_time
 from gridtwin.protocol import history as wire
@@ -85,7 +86,7 @@ def _print_answer(answer: msgspec.Struct, lines: Iterable[str], as_json: bool) -
 def write_past_state(
     profile: ProfileOption,
     time: TimeOption,
-    output: Annotated[Path, typer.Option(help="The suffix selects the format: .json, .csv, .parquet, .arrow or .m.")],
+    output: Annotated[Path, typer.Option(help=EXPORT_HELP)],
     known_at: KnownAtOption = None,
     areas: AreasOption = None,
 ) -> None:

@@ -5,6 +5,9 @@ from typing import Annotated
 
 import typer
 
+EXPORT_HELP = (
+    "The suffix selects the format: .json, .csv, .parquet, .arrow or .m; for a study case, _study.m, .raw or .xiidm."
+)
 ConfigArgument = Annotated[
     Path,
     typer.Argument(metavar="CONFIG", envvar="GRIDTWIN_CONFIG", help="The cluster's directory or its cluster.toml."),

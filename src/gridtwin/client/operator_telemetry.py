@@ -78,9 +78,12 @@ class TelemetryClient(OperatorTransport):
         return await self.get_typed("/v1/overrides", {}, list[wire.OverrideInfo])
 
     async def report_breaker(
-        self, breaker_id: str, position: Literal["open", "closed"], *, reason: str, duration_s: float
+        self, breaker_id: str, position: Literal["open", "closed"], *, reason: str, duration_s: float | None
     ) -> wire.OverrideInfo:
-        """Log a crew's report of a breaker position. Requires the operator role, as do the other overrides."""
+        """Log a crew's report of a breaker position. Requires the operator role, as do the other overrides.
+
+        For a switch without a sensor, a `duration_s` of None lasts until the report is withdrawn.
+        """
         return await self._submit_override("breaker_position", breaker_id, reason, duration_s, position)
 
     async def suppress_sensor(self, sensor_id: str, *, reason: str, duration_s: float) -> wire.OverrideInfo:
@@ -97,7 +100,7 @@ class TelemetryClient(OperatorTransport):
         kind: wire.OverrideKind,
         sensor_id: str,
         reason: str,
-        duration_s: float,
+        duration_s: float | None,
         position: Literal["open", "closed"] | None = None,
         replaces: str | msgspec.UnsetType = msgspec.UNSET,
     ) -> wire.OverrideInfo:

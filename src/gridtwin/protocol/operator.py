@@ -4,7 +4,7 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
-ExportFormat = Literal["json", "arrow", "csv", "parquet", "matpower"]
+ExportFormat = Literal["json", "arrow", "csv", "parquet", "matpower", "study", "raw", "xiidm"]
 LabelName = Literal["observed", "inferred", "unknown"]
 
 
@@ -279,8 +279,9 @@ class OverrideRequest(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     sensor_id: str
     """For a breaker position, the breaker's ID."""
     reason: str
-    duration_s: Annotated[float, msgspec.Meta(ge=0, le=7 * 86_400)]
-    """0 withdraws the override of this kind and sensor."""
+    duration_s: Annotated[float, msgspec.Meta(ge=0, le=7 * 86_400)] | None
+    """0 withdraws the override of this kind and sensor. With null, the report of a switch without a sensor lasts until
+    it is withdrawn."""
     position: Literal["open", "closed"] | None = None
     created_at: str | None = None
     """A recent time from /v1/time. With it, a copy of this request that is delayed cannot undo a later one."""
@@ -298,6 +299,8 @@ class OverrideInfo(msgspec.Struct, kw_only=True):
     expires_at: str
     overruled_at: str | None = None
     """When newer readings refuted the crew's report, which from then on never applies."""
+    is_until_withdrawn: bool = False
+    """The cluster keeps `expires_at` at least 3 days ahead."""
 
 
 API_NODES_HEADER = "Gridtwin-Api-Nodes"

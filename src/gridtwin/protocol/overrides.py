@@ -21,6 +21,9 @@ from gridtwin.protocol.gateway import PREFIX
 
 OVERRIDE_MESSAGE_TYPE = 128
 MAX_OVERRIDE_DURATION_US = 7 * 86_400_000_000
+RENEWAL_INTERVAL_US = 86_400_000_000
+RENEWAL_LAG_US = 3 * RENEWAL_INTERVAL_US
+"""A renewal is dated this far back, so that it never replaces a withdrawal that its writer has not seen yet."""
 MAX_TEXT_LENGTH = 500
 
 SUPPRESSION, NO_POSITION = -1, -2
@@ -70,6 +73,14 @@ class Override(msgspec.Struct, frozen=True):
     """True in a copy of an override that a wrong clock has dated: it counts as never logged."""
     confirmations_us: tuple[int, ...] | msgspec.UnsetType = msgspec.UNSET
     """Ascending: flows have shown that no status change up to then was an operation."""
+    is_until_withdrawn: bool | msgspec.UnsetType = msgspec.UNSET
+    """True for a crew report that the cluster renews before it expires."""
+    first_created_at_us: int | msgspec.UnsetType = msgspec.UNSET
+    """In a renewal, which is the same report with later times: the `created_at_us` of its first record."""
+
+    @property
+    def entered_at_us(self) -> int:
+        return min(self.first_created_at_us or self.created_at_us, self.created_at_us)
 
 
 def validate_override(system: System, override: Override) -> None:
@@ -122,6 +133,27 @@ def create_withdrawal(override: Override, author: str, reason: str, time_us: int
     return Override(override.kind, override.sensor_index, author, reason, time_us, time_us)
 
 
+def create_renewal(override: Override, now_us: int) -> Override | None:
+    """Return the next record of a report that lasts until it is withdrawn, if that is due. Every node gets the same."""
+    count = (now_us - RENEWAL_LAG_US - override.created_at_us) // RENEWAL_INTERVAL_US
+    if override.is_until_withdrawn is not True or count < 1:
+        return None
+    time_us = override.created_at_us + count * RENEWAL_INTERVAL_US
+    return msgspec.structs.replace(
+        override,
+        created_at_us=time_us,
+        expires_at_us=time_us + MAX_OVERRIDE_DURATION_US,
+        first_created_at_us=override.entered_at_us,
+    )
+
+
+def is_hand_operated(system: System, sensor: int) -> bool:
+    """Return whether `sensor` is a manual point, and no device reports its switch."""
+    sensors = system.sensors
+    is_same = (sensors.kind == SensorKind.BREAKER) & (system.sensor_target_index == system.sensor_target_index[sensor])
+    return bool(sensors.is_manual[sensor] and sensors.is_manual[is_same].all())
+
+
 def get_target_sensor(system: System, override: Override) -> int:
     """Return the row whose ID names the target: the suppressed sensor, or the breaker's first sensor in `system`."""
     sensor = override.sensor_index
@@ -154,7 +186,7 @@ def _create_row(override: Override) -> tuple[int, ...]:
         position = SUPPRESSION
     else:
         position = NO_POSITION if override.position is None else Position[override.position.upper()]
-    times_us = override.created_at_us, override.expires_at_us, override.overruled_at_us, override.disputed_at_us
+    times_us = override.entered_at_us, override.expires_at_us, override.overruled_at_us, override.disputed_at_us
     return *times_us, _get_confirmed_at_us(override), override.sensor_index, position
 
 

@@ -36,9 +36,8 @@ def decide_expansion(proposals: Sequence[Proposal], is_immediate: bool) -> Decis
     candidates = {item.candidate for item in proposals}
     candidate = candidates.pop() if len(candidates) == 1 else None
     if candidate is not None and all(item.is_ready for item in proposals):
-        active, candidate = candidate, None
-    else:
-        active = Counter(item.active for item in proposals).most_common(1)[0][0]
+        return Decision(candidate, None)  # It may end the suspicions that have arisen meanwhile.
+    active = Counter(item.active for item in proposals).most_common(1)[0][0]
     if requested <= active:
         return Decision(active, None)
     if is_immediate:

@@ -1,6 +1,7 @@
 """An estimator for a node-breaker system: the topology processor around the estimator of the reduced system."""
 
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from concurrent.futures import Executor
 from functools import partial
 from typing import NamedTuple, TypeAlias
 
@@ -16,7 +17,6 @@ from gridtwin.model.system import System, list_area_rows
 from gridtwin.topology.agreement import GroupSet, Proposal, decide_expansion
 from gridtwin.topology.groups import SwitchGroups, has_topology
 from gridtwin.topology.layout import Need
-from gridtwin.topology.reduced_system import reduce_system
 from gridtwin.topology.reduction import Reduction
 
 SUSPICION_US = 1_000_000
@@ -27,6 +27,8 @@ SETTLING_US = 750_000
 """A suspect group stays withheld for this long after its expansion: the time in which a search must end."""
 RETENTION_US = 60_000_000
 """A group stays expanded for at least this long after its last need, since a switching order has several steps."""
+SPARE_AREA_DELAY_US = 20_000_000
+"""A variant that has lasted this long gets the neighbouring workers' areas too, which take twice as long as its own."""
 MAX_IMMEDIATE_BUS_COUNT = 300
 """A reduced system up to this size is replaced within the attempt. A larger one is prepared beside the attempts."""
 STEPS_PER_ATTEMPT = 2
@@ -45,23 +47,31 @@ class _Variant(NamedTuple):
 class _Candidate:
     """A variant that is being prepared in steps."""
 
-    def __init__(self, expanded: GroupSet, steps: Iterator[_Variant | None]) -> None:
+    def __init__(self, expanded: GroupSet, steps: Iterator[_Variant | bool]) -> None:
         self.expanded, self._steps = expanded, steps
         self.variant: _Variant | None = None
 
     def advance_preparation(self) -> bool:
-        """Do one step, and return False if none was left."""
+        """Do one step, and return False if none was possible."""
         if self.variant is not None:
             return False
-        self.variant = next(self._steps)
-        return True
+        if isinstance(result := next(self._steps), _Variant):
+            self.variant = result
+        return bool(result)
 
 
 class TopologyEstimator:
     """Has the methods of `Estimator` that workers and `gridtwin estimate` call, in the rows of the whole system."""
 
-    def __init__(self, system: System, create_inner: Callable[[System], Estimator] = Estimator) -> None:
-        self.system, self._create_inner = system, create_inner
+    def __init__(
+        self, system: System, create_inner: Callable[[System], Estimator] = Estimator, executor: Executor | None = None
+    ) -> None:
+        """`executor` builds the tables of the whole grid for each next variant. Without it, one long step does."""
+        self.system, self._create_inner, self._executor = system, create_inner, executor
+        self._spare_areas: set[int] = set()
+        """Those that must be able to move here without delay."""
+        self._spare_steps: Iterator[None] | None = iter(())
+        """None while the active variant is too new to be worth preparing them."""
         self._groups = groups = SwitchGroups(system)
         self._active = self._create_variant(frozenset())
         self._candidate: _Candidate | None = None
@@ -98,6 +108,7 @@ class TopologyEstimator:
         return self._active.estimator.has_search_backlog
 
     def prepare(self, areas: Iterable[int]) -> None:
+        self._spare_areas.update(areas := list(areas))
         self._active.estimator.prepare(areas)
 
     def prepare_searches(self, areas: Iterable[int]) -> None:
@@ -125,6 +136,7 @@ class TopologyEstimator:
 
     def release_areas(self) -> Iterator[None]:
         self._discard_candidate()
+        self._spare_steps = None
         for steps in (*self._released, self._active.estimator.release_areas()):
             yield from steps
 
@@ -136,7 +148,9 @@ class TopologyEstimator:
         """Also prepares the next reduced system, and frees the previous one."""
         if self._active.estimator.advance_deferred_search():
             return True
-        return (self._candidate is not None and self._candidate.advance_preparation()) or self._release_step()
+        if self._candidate is not None:
+            return self._candidate.advance_preparation() or self._release_step()
+        return self._release_step() or (self._spare_steps is not None and next(self._spare_steps, False) is None)
 
     def record_earlier_reports(self, as_of_us: int, frames: Mapping[int, Frame]) -> None:
         self._earlier_reports.append((as_of_us, frames))
@@ -262,6 +276,8 @@ class TopologyEstimator:
             self._active.reduction.is_unsettled[:], self._activated_at_us = is_suspect & ~was_expanded, as_of_us
         elif as_of_us >= self._activated_at_us + SETTLING_US:
             self._active.reduction.is_unsettled[:] = False
+        if self._spare_steps is None and as_of_us >= self._activated_at_us + SPARE_AREA_DELAY_US:
+            self._spare_steps = self._prepare_spare_areas()
         if self._candidate is None or self._candidate.expanded != decision.candidate:
             self._discard_candidate()
             if decision.candidate is not None:
@@ -274,15 +290,28 @@ class TopologyEstimator:
         reduction = Reduction(self._groups, self._select_groups(expanded))
         return _Variant(expanded, reduction, self._create_inner(reduction.system))
 
-    def _prepare_variant(self, expanded: GroupSet, areas: list[int]) -> Iterator[_Variant | None]:
-        is_expanded = self._select_groups(expanded)
-        reduction = Reduction(self._groups, is_expanded, (yield from reduce_system(self._groups, is_expanded)))
-        yield None
-        estimator = self._create_inner(reduction.system)
-        for area in areas:
-            yield None
-            estimator.prepare([area])
-        yield _Variant(expanded, reduction, estimator)
+    def _prepare_variant(self, expanded: GroupSet, areas: list[int]) -> Iterator[_Variant | bool]:
+        """Yield whether each step could do any work, and finally the variant."""
+        if self._executor is None:
+            variant = self._create_variant(expanded)
+        else:
+            future = self._executor.submit(self._create_variant, expanded)
+            try:
+                while not future.done():
+                    yield False
+            finally:
+                future.cancel()
+            variant = future.result()
+        for prepare_areas in (variant.estimator.prepare, variant.estimator.prepare_searches):
+            for area in areas:
+                yield True
+                prepare_areas([area])
+        yield variant
+
+    def _prepare_spare_areas(self) -> Iterator[None]:
+        for area in sorted(self._spare_areas):
+            self._active.estimator.prepare([area])
+            yield
 
     def _activate_variant(self, expanded: GroupSet, areas: list[int]) -> None:
         """Use the variant with `expanded` from now on, and continue `areas` in it."""
@@ -296,7 +325,7 @@ class TopologyEstimator:
         else:
             self._active = self._create_variant(expanded)
         self._released.append(previous.estimator.release_areas())
-        self._preloaded = {}
+        self._preloaded, self._spare_steps = {}, None
         self._needed_at_us[~self._active.reduction.is_expanded] = 0
         # The other areas are adopted again if they return.
         self._states = {area: self._states[area] for area in self._states.keys() & areas}
@@ -323,7 +352,9 @@ class TopologyEstimator:
 AnyEstimator: TypeAlias = Estimator | TopologyEstimator
 
 
-def create_estimator(system: System, *, rejects_bad_data: bool = True) -> AnyEstimator:
-    """Return the estimator that `system` needs."""
+def create_estimator(
+    system: System, executor: Executor | None = None, *, rejects_bad_data: bool = True
+) -> AnyEstimator:
+    """Return the estimator that `system` needs. A live one should have an `executor`; see `TopologyEstimator`."""
     create_inner = partial(Estimator, rejects_bad_data=rejects_bad_data)
-    return TopologyEstimator(system, create_inner) if has_topology(system) else create_inner(system)
+    return TopologyEstimator(system, create_inner, executor) if has_topology(system) else create_inner(system)

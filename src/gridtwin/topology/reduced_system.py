@@ -1,7 +1,6 @@
 """Builds the system that the estimator solves, for one choice of expanded groups."""
 
 import hashlib
-from collections.abc import Generator
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -147,14 +146,12 @@ def _reduce_sensors(
     return reduced, _map_rows(rows[order], order < len(kept), len(sensors))
 
 
-def reduce_system(groups: SwitchGroups, is_expanded: BoolArray) -> Generator[None, None, ReducedSystem]:
-    """Work in steps. The result has the areas, gateways and permanent keys of `groups.system`, but no names."""
+def reduce_system(groups: SwitchGroups, is_expanded: BoolArray) -> ReducedSystem:
+    """The result has the areas, gateways and permanent keys of `groups.system`, but no names."""
     whole, grid, is_compact = groups.system, groups.system.grid, ~is_expanded
     buses, bus_map, bus_index, section_bus = _reduce_buses(groups, is_compact)
     branches, branch_map, terminal_branch = _reduce_branches(groups, is_compact, bus_index, section_bus)
-    yield
     sensors, sensor_map = _reduce_sensors(groups, bus_index, branch_map, terminal_branch)
-    yield
     reduced_grid = Grid(
         grid.base_mva,
         buses,
@@ -166,7 +163,6 @@ def reduce_system(groups: SwitchGroups, is_expanded: BoolArray) -> Generator[Non
     )
     bus_area = find_areas(whole.partition.bus_start, bus_map.sources)
     system = index_system(reduced_grid, sensors, bus_area, get_gateway_areas(whole), whole.partition.merge_children)
-    yield
     keys = get_keys(whole)
     branch_key = keys.branch_key[branch_map.sources]
     is_coupler = (terminal_branch >= 0) & (groups.bays.kind == layout.SATELLITE)

@@ -1,8 +1,6 @@
 """Converts frames and states between a system and its reduced form."""
 
-from collections.abc import Generator
 from dataclasses import replace
-from typing import cast
 
 import numpy as np
 
@@ -30,7 +28,7 @@ from gridtwin.topology import frames, layout, states
 from gridtwin.topology.assumptions import withhold_assumed_isolations
 from gridtwin.topology.groups import SwitchGroups, localize_rows, map_bus_quantities, map_end_breakers
 from gridtwin.topology.positions import MIN_POWER_PU, Readings, StateTables
-from gridtwin.topology.reduced_system import ReducedSystem, RowMap, reduce_system
+from gridtwin.topology.reduced_system import RowMap, reduce_system
 from gridtwin.topology.warmup import warm_up_kernels
 
 _NO_REJECTIONS = np.zeros(0, REJECTION_DTYPE)
@@ -40,23 +38,14 @@ def _get_tables(state: State) -> StateTables:
     return StateTables(*map(np.ascontiguousarray, (state.buses, state.energized, state.branches, state.breakers)))
 
 
-def _finish_steps(steps: Generator[None, None, ReducedSystem]) -> ReducedSystem:
-    try:
-        while True:
-            next(steps)
-    except StopIteration as stop:
-        return cast(ReducedSystem, stop.value)
-
-
 class Reduction:
     """For one choice of expanded groups. It is not thread-safe."""
 
-    def __init__(self, groups: SwitchGroups, is_expanded: BoolArray, reduced: ReducedSystem | None = None) -> None:
-        """`reduced` is the result of `reduce_system`, for a caller that has run it in steps."""
+    def __init__(self, groups: SwitchGroups, is_expanded: BoolArray) -> None:
         self.groups, self.is_expanded = groups, is_expanded
         self.is_unsettled = np.zeros(len(is_expanded), np.bool_)
         """The caller sets it for the expanded groups whose doubts the estimator has had no time to raise again."""
-        self._reduced = reduced or _finish_steps(reduce_system(groups, is_expanded))
+        self._reduced = reduce_system(groups, is_expanded)
         self.system = self._reduced.system
         """The reduced system."""
         self.bus_index = self._reduced.bus_index

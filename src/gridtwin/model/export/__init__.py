@@ -19,14 +19,20 @@ MEDIA_TYPES = {
     "csv": "text/csv; charset=utf-8",
     "parquet": "application/vnd.apache.parquet",
     "matpower": "text/plain; charset=utf-8",
+    "study": "text/plain; charset=utf-8",
+    "raw": "text/plain; charset=utf-8",
+    "xiidm": "application/xml",
 }
-FILE_EXTENSIONS = {"json": ".json", "arrow": ".arrow", "csv": ".csv", "parquet": ".parquet", "matpower": ".m"}
+STUDY_FORMATS = {"study": "_study.m", "raw": ".raw", "xiidm": ".xiidm"}
+"""`gridtwin.study_cases` encodes them. MATLAB cannot call a file whose name has a second dot."""
+FILE_EXTENSIONS = {"json": ".json", "arrow": ".arrow", "csv": ".csv", "parquet": ".parquet"}
+FILE_EXTENSIONS |= STUDY_FORMATS | {"matpower": ".m"}
 
 
 def get_file_format(path: Path) -> str:
     """Return the format that the extension of `path` names; JSON if it has none."""
     for file_format, extension in FILE_EXTENSIONS.items():
-        if (path.suffix.lower() or ".json") == extension:
+        if (path.name.lower() if path.suffix else ".json").endswith(extension):
             return file_format
     raise InvalidInputError(
         f"output={str(path)!r} has an unknown extension; expected one of {', '.join(FILE_EXTENSIONS.values())}"
@@ -41,7 +47,7 @@ def export_state(
     system: System, state: State, areas: Sequence[int] | None, version: int, as_of_us: int, file_format: str
 ) -> bytes:
     """Encode `state`, the concatenated states of `areas` (None for all)."""
-    if file_format not in MEDIA_TYPES:
+    if file_format not in MEDIA_TYPES or file_format in STUDY_FORMATS:
         raise InvalidInputError(f"format={file_format[:80]!r}; expected one of {', '.join(MEDIA_TYPES)}")
     header = {**create_header(version, as_of_us), "model_hash": system.content_hash}
     if file_format == "json":

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from gridtwin.arrays import FloatArray, RecordArray
+from gridtwin.arrays import FloatArray, RecordArray, TextArray
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.end_statuses import derive_end_statuses, get_model_end_statuses
 from gridtwin.model.export.selection import get_names, round_sigmas, round_values, select_elements, select_settings
@@ -71,48 +71,47 @@ def encode_matpower(system: System, state: State, areas: Sequence[int] | None, h
     bus_type = np.select([is_de_energized, is_reference, is_source], [4, 3, 2], 1)
     is_nominal = branches.kind != BranchKind.TRANSFORMER
     members = {
-        "bus": _format_matrix(
+        "bus": format_matrix(
             *(number[bus_order], bus_type, 0.0 - p_mw, 0.0 - q_mvar, shunt.real, shunt.imag, bus_rows.area + 1),
             *(voltage, angle, buses.base_kv, 1, buses.max_voltage_pu, buses.min_voltage_pu),
         ),
-        "gen": _format_matrix(
+        "gen": format_matrix(
             *(number[bus_order][is_source], 0, 0, 1e9, -1e9, voltage[is_source], grid.base_mva),
             *(1 - is_de_energized[is_source], 1e9, -1e9, *[0] * 11),
         ),
-        "branch": _format_matrix(
+        "branch": format_matrix(
             *(number[branches.from_bus_index], number[branches.to_bus_index], branches.resistance_pu),
             np.where(branches.kind == BranchKind.COUPLER, COUPLER_REACTANCE_PU, branches.reactance_pu),
             *(branches.from_susceptance_pu + branches.to_susceptance_pu, np.nan_to_num(branches.rating_mva), 0, 0),
             *(np.where(is_nominal & (branches.ratio == 1), 0, branches.ratio), branches.shift_deg),
             *(status[branch_order], -360, 360, *_get_values(flow_cells).T),
         ),
-        "bus_id": _format_matrix(buses.id),
-        "bus_name": _format_cells(np.array([[_escape_text(name.decode())] for name in buses.name.tolist()], object)),
-        "bus_label": _format_cells(label_names[np.column_stack([bus_cells["label"], energized["label"]])]),
-        "bus_sigma": _format_matrix(*round_sigmas(bus_cells["sigma"]).T),
-        "branch_id": _format_matrix(branches.id),
-        "branch_end_status": _format_matrix(*end_status[branch_order].T),
-        "branch_label": _format_cells(label_names[np.column_stack([flow_cells["label"], end_label[branch_order]])]),
-        "branch_sigma": _format_matrix(*round_sigmas(flow_cells["sigma"]).T),
+        "bus_id": format_matrix(buses.id),
+        "bus_name": format_names(buses.name),
+        "bus_label": format_cells(label_names[np.column_stack([bus_cells["label"], energized["label"]])]),
+        "bus_sigma": format_matrix(*round_sigmas(bus_cells["sigma"]).T),
+        "branch_id": format_matrix(branches.id),
+        "branch_end_status": format_matrix(*end_status[branch_order].T),
+        "branch_label": format_cells(label_names[np.column_stack([flow_cells["label"], end_label[branch_order]])]),
+        "branch_sigma": format_matrix(*round_sigmas(flow_cells["sigma"]).T),
     }
     settings = select_settings(system, state, areas)
     if len(cells := settings.values):
-        members["setting"] = _format_matrix(settings.element_id, _get_values(cells), round_sigmas(cells["sigma"]))
+        members["setting"] = format_matrix(settings.element_id, _get_values(cells), round_sigmas(cells["sigma"]))
         kind_names = np.array(get_names(SettingKind), object)
-        members["setting_label"] = _format_cells(
+        members["setting_label"] = format_cells(
             np.column_stack([kind_names[cells["kind"]], label_names[cells["label"]]])
         )
-    lines = [
-        _PREAMBLE,
-        _SETTING_PREAMBLE if len(cells) else "",
-        "mpc.version = '2';\n",
-        f"mpc.baseMVA = {float(grid.base_mva)!r};\n",
-    ]
+    return format_case(_PREAMBLE + _SETTING_PREAMBLE * bool(len(cells)), grid.base_mva, header, members).encode()
+
+
+def format_case(preamble: str, base_mva: float, header: Mapping[str, object], members: Mapping[str, str]) -> str:
+    lines = [preamble, "mpc.version = '2';\n", f"mpc.baseMVA = {float(base_mva)!r};\n"]
     for key, value in header.items():
         text = str(value) if isinstance(value, int) else f"'{_escape_text(str(value))}'"
         lines.append(f"mpc.gridtwin.{re.sub(r'[^A-Za-z0-9]', '_', key)} = {text};\n")
     lines += [f"mpc.{name} = {text};\n" for name, text in members.items()]
-    return "".join(lines).encode()
+    return "".join(lines)
 
 
 def _compute_shunts(grid: Grid, end_status: FloatArray) -> NDArray[np.complex128]:
@@ -137,7 +136,7 @@ def _get_values(cells: RecordArray) -> FloatArray:
     return np.where(cells["label"] == Label.UNKNOWN, np.nan, round_values(cells["value"]))
 
 
-def _format_matrix(*columns: NDArray[Any] | float) -> str:
+def format_matrix(*columns: NDArray[Any] | float) -> str:
     arrays = np.broadcast_arrays(*columns)
     # JSON has no infinity; 1e99 is as unbounded for a limit.
     lists = [(array.clip(-1e99, 1e99) if array.dtype.kind == "f" else array).tolist() for array in arrays]
@@ -145,8 +144,12 @@ def _format_matrix(*columns: NDArray[Any] | float) -> str:
     return "[\n" + body.replace("],[", ";\n").replace(",", "\t").replace("null", "NaN") + "\n]"
 
 
-def _format_cells(texts: NDArray[np.object_]) -> str:
+def format_cells(texts: NDArray[np.object_]) -> str:
     return "{\n" + "".join(["'" + "' '".join(row) + "';\n" for row in texts.tolist()]) + "}"
+
+
+def format_names(names: TextArray) -> str:
+    return format_cells(np.array([[_escape_text(name.decode())] for name in names.tolist()], object))
 
 
 def _escape_text(text: str) -> str:

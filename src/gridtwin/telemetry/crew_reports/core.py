@@ -164,6 +164,7 @@ class ReportState(msgspec.Struct, array_like=True):
 
     def add_frame(self, report: CrewReport, as_of_us: int) -> None:
         self.no_operation_until_us = max(self.no_operation_until_us, report.confirmed_at_us)
+        self.expires_at_us = report.expires_at_us
         for status in self.statuses.values():
             status.is_suppressed = False
         for item in report.statuses:
@@ -263,6 +264,11 @@ class ReportState(msgspec.Struct, array_like=True):
     def apply_loss_markers(self, states: Iterable["ReportState"], as_of_us: int) -> None:
         """Rule 9, for a new state. `states` are those of the areas that may have had an earlier one."""
         if any(item.breaker_key == LOSS_MARKER_KEY and item.created_at_us >= self.created_at_us for item in states):
+            self.overrule_report(as_of_us, as_of_us)
+
+    def require_origin(self, as_of_us: int) -> None:
+        """Rule 9. The log may lack the readings since a renewed report was entered, so only its state is a proof."""
+        if not self.cursors and as_of_us - self.created_at_us > MAX_OVERRIDE_DURATION_US:
             self.overrule_report(as_of_us, as_of_us)
 
     def require_review(self, as_of_us: int) -> None:

@@ -257,6 +257,8 @@ class CrewReportTracker:
                     item.state, item.watch = stored.get(item.state.id, item.state), watch
                     item.state.is_orphan = False
                     item.state.add_frame(item.report, self._as_of_us)
+        for item in items:
+            item.state.require_origin(self._as_of_us)
 
     async def _read_moved_states(self, items: list[_Tracked]) -> dict[ReportId, ReportState]:
         breakers = [(item.state.breaker_key, item.area) for item in items]
