@@ -73,6 +73,15 @@ async def test_withdrawal_that_arrives_days_late_replaces_the_renewals_made_mean
     assert await cluster.run_days(10) == [[]] * 20
 
 
+async def test_no_renewal_replaces_a_later_entry(cluster):
+    await cluster.write_override(cluster.report)
+    withdrawal = create_withdrawal(cluster.report, "bob", "at the other centre", cluster.now_us + 1)
+    await cluster.run_days(5)
+    assert cluster.records[-1].created_at_us > withdrawal.created_at_us
+    cluster.records.append(withdrawal)
+    assert await cluster.run_days(1) == [[]] * 2
+
+
 async def test_report_with_a_duration_expires(cluster):
     await cluster.write_override(replace(cluster.report, is_until_withdrawn=False))
     assert (await cluster.run_days(8))[12:14] == [[(cluster.report.created_at_us, Position.OPEN)], []]

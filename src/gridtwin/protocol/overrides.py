@@ -168,9 +168,12 @@ def _get_copy_rank(override: Override) -> tuple[float, ...]:
 
 
 def _is_newer(override: Override, other: Override | None) -> bool:
-    """A total order, so that the order of arrival does not matter."""
-    if other is None or override.created_at_us != other.created_at_us:
-        return other is None or override.created_at_us > other.created_at_us
+    """A total order, so that the order of arrival does not matter. A renewal precedes whatever was entered later."""
+    if other is None:
+        return True
+    times_us, other_times_us = ((item.entered_at_us, item.created_at_us) for item in (override, other))
+    if times_us != other_times_us:
+        return times_us > other_times_us
     original, other_original = get_original(override), get_original(other)
     if original == other_original:
         return _get_copy_rank(override) < _get_copy_rank(other)
