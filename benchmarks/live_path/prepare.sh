@@ -2,6 +2,7 @@
 # Installs the checkouts in "$@" on a fresh Debian machine, in parallel, each with etcd and compiled kernels.
 set -e
 apt-get -qq update || true
+apt-get -qq install nftables iproute2 >/dev/null  # For the scenarios that cut nodes off.
 # A virtual machine stalls when it first touches a page that its host has not yet backed (journal/overload-feedback.md).
 for _ in $(seq 11); do
     python3 -c 'import os, time; data = b"x" * (os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // 16); time.sleep(45)' &
