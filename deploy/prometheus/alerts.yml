@@ -210,6 +210,13 @@ groups:
         annotations:
           summary: "Replicas share {{ $labels.mount_point }}, and no backup is under a day old; losing that disk loses the data."
 
+      - alert: GridtwinMoveUnfinished
+        expr: max(gridtwin_ingest_moving_areas) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Areas are stored on two shards, and need both; run `gridtwin shards balance` or `shards cancel`."
+
       - alert: GridtwinBackupsStopped
         expr: >-
           min(gridtwin_last_backup_age_seconds) > 86400 < +Inf

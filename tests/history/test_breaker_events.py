@@ -18,10 +18,12 @@ from gridtwin.history.messages import Retirement, ScanBreakerChanges
 from gridtwin.history.point_layout import PointLayout
 from gridtwin.history.position_changes import StatusSensors
 from gridtwin.history.retirements import RetirementReader
-from gridtwin.history.shard_merge import merge_shard_reports
+from gridtwin.history.shard_client import ScanClient
+from gridtwin.history.shard_merge import collect_changes, merge_shard_reports
 from gridtwin.log.cuts import encode_cut
 from gridtwin.model.catalog import PointCatalog
 from gridtwin.model.sensors import Quality
+from gridtwin.model.shard_map import create_initial_map
 from gridtwin.rollout.successor import build_successor
 from gridtwin.telemetry.layout import TableLayout
 from tests.history.test_scans import STREAM_IDS, list_sensor_events, log  # noqa: F401
@@ -213,6 +215,37 @@ async def test_events_do_not_depend_on_the_shards_of_the_reports(history, seed):
     for start_s, end_s in ((-1000, 90), (-395, -50), (-25, 10), (5, 90)):
         range_us = get_time_us(start_s), get_time_us(end_s)
         assert await merge_streams(history, *range_us, []) == history.find_changes(*range_us)
+
+
+@pytest.mark.parametrize("seed", range(20))
+async def test_events_do_not_depend_on_a_move_of_their_areas(history, seed):
+    """Each stream is a shard, and has the least that a move at `move_s` leaves it."""
+    generator, layout, send_reports = random.Random(seed), get_layout(), history.send_reports
+    move_s = generator.choice((-390, -300, -100, -45, -10, 5, 40))
+
+    def send_to_shards(name, reports, claim_s, _, starts_segment):
+        times_s = [*(report[0] for report in reports), *(claim_s or ())]
+        for stream_id, is_stored in zip(STREAM_IDS, (min(times_s) < move_s, max(times_s) >= move_s - 16), strict=False):
+            if is_stored:
+                send_reports(name, reports, claim_s, stream_id, starts_segment)
+
+    async def scan_shard(shard, scan, response_type):
+        index, stream_id = BreakerIndex(layout, history.log.view), STREAM_IDS[shard]
+        cuts = dict.fromkeys(scan.cuts, encode_cut(None, {stream_id: len(history.log.streams.get(stream_id, ()))}))
+        if response_type is not bytes:
+            return index.find_runs(structs.replace(scan, cuts=cuts), math.inf)
+        return index.find_changes(cuts, scan.start_us, scan.end_us, None, math.inf, (), (), scan.min_us).tobytes()
+
+    history.send_reports = send_to_shards
+    for name in GATEWAYS:
+        send_random_reports(history, generator, name)
+    shard_map = create_initial_map(2, 1).begin_moves({0: 1, 1: 1}).finish_moves(get_time_us(move_s))
+    scans = ScanClient(SimpleNamespace(get_map=lambda _: shard_map, initial_shard_count=1))
+    scans._scan_shard, is_requested = scan_shard, np.ones(len(layout.system.breakers), np.bool_)
+    for start_s, end_s in ((-1000, 90), (-395, -50), (-25, 10), (5, 90), (move_s, 90)):
+        query = ScanBreakerChanges({}, *(range_us := (get_time_us(start_s), get_time_us(end_s))), None, [], [])
+        changes = await collect_changes(scans, layout.system, None, StatusSensors(layout.catalog), is_requested, query)
+        assert sorted(changes.tolist()) == sorted(history.find_changes(*range_us))
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -6,6 +6,7 @@ import numpy as np
 from gridtwin.model.frame import CrewReport
 from gridtwin.protocol.history import ElementKind, SeriesFormat
 
+UNRESOLVED_US = -1
 INDEX_WINDOW_US = 630_000_000
 """The 10 minutes of events that the console shows, and their lookback."""
 
@@ -165,6 +166,8 @@ class ScanBreakerChanges(Scan, frozen=True):
     breaker_index: int | None
     retirements: list[Retirement]
     skipped_breakers: list[int]
+    min_us: int = 0
+    """Earlier reports may be on another shard. A breaker that needs them gets a row with UNRESOLVED_US as its time."""
 
 
 class ScanBreakerRuns(Scan, frozen=True):

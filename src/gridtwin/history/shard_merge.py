@@ -5,27 +5,61 @@ A shard lacks some of the reports between its own, so only the merged runs of al
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 
 from gridtwin.arrays import BoolArray, RecordArray
 from gridtwin.history import breaker_index
 from gridtwin.history.claims import merge_claims
-from gridtwin.history.messages import ScanBreakerChanges, ScanBreakerRuns, ScannedBreakerRuns
+from gridtwin.history.messages import UNRESOLVED_US, ScanBreakerChanges, ScanBreakerRuns, ScannedBreakerRuns
 from gridtwin.history.position_changes import StatusSensors, list_changes
+from gridtwin.history.shard_client import ScanClient
 from gridtwin.history.summary_kernels import CLAIM_DTYPE
-from gridtwin.model.shard_map import ShardMap
+from gridtwin.log.head.manifest import Manifest
+from gridtwin.model.shard_map import Period, ShardMap
+from gridtwin.model.system import System
 from gridtwin.telemetry.layout import STATUS_LOOKBACK_US
 
 
+async def collect_changes(
+    scans: ScanClient,
+    system: System,
+    manifest: Manifest,
+    sensors: StatusSensors,
+    is_requested: BoolArray,
+    query: ScanBreakerChanges,
+) -> RecordArray:
+    """Return POSITION_CHANGE_DTYPE, each breaker's in the order of time. Only those that need it are merged."""
+
+    def list_areas(is_selected: BoolArray) -> list[int]:
+        return list(np.unique(sensors.area[sensors.select_keys(is_selected)]).tolist())
+
+    is_merged = find_multi_shard_breakers(sensors, is_requested, scans.get_map(system))
+    query = replace(query, skipped_breakers=np.flatnonzero(is_merged).tolist())
+    changes: RecordArray = await scans.fetch_breaker_changes(
+        system, manifest, list_areas(is_requested & ~is_merged), query
+    )
+    changes = changes[is_requested[changes["breaker_index"]]]
+    is_merged[changes["breaker_index"][changes["event_time_us"] == UNRESOLVED_US]] = True
+    changes = changes[~is_merged[changes["breaker_index"]]]
+    changes = changes[np.argsort(changes["breaker_index"], kind="stable")]
+    if not is_merged.any():
+        return changes
+    fetch_runs = partial(scans.fetch_breaker_runs, system, manifest, list_areas(is_merged))
+    return np.concatenate([changes, await merge_shard_reports(sensors, is_merged, query, fetch_runs)])
+
+
 def find_multi_shard_breakers(sensors: StatusSensors, is_requested: BoolArray, shard_map: ShardMap) -> BoolArray:
-    is_selected = sensors.select_keys(is_requested)
-    stored_shards = [shard_map.list_stored_shards(area) for area in range(len(shard_map.area_shards))]
-    lowest, highest = np.array([(shards[0], shards[-1]) for shards in stored_shards])[sensors.area[is_selected]].T
-    breakers, some_shard = sensors.breaker_index[is_selected], np.zeros(len(is_requested), np.int64)
-    some_shard[breakers] = lowest
+    """Mark those with points in areas that were on different shards at some time."""
+    is_selected, numbers = sensors.select_keys(is_requested), dict[tuple[Period, ...], int]()
+    periods = map(shard_map.list_periods, range(len(shard_map.area_shards)))
+    key_numbers = np.array([numbers.setdefault(item, len(numbers)) for item in periods])[sensors.area[is_selected]]
+    breakers, some_number = sensors.breaker_index[is_selected], np.zeros(len(is_requested), np.int64)
+    some_number[breakers] = key_numbers
     is_multi_shard = np.zeros(len(is_requested), np.bool_)
-    is_multi_shard[breakers[(lowest != highest) | (lowest != some_shard[breakers])]] = True
+    is_multi_shard[breakers[key_numbers != some_number[breakers]]] = True
     return is_multi_shard
 
 

@@ -18,3 +18,4 @@ COMMIT_SECONDS = Histogram(
 ACTIVE_GATEWAYS = Gauge("gridtwin_ingest_active_gateways", "Gateways with a live batch in the last 0.25 s")
 PORT_LOAD = Gauge("gridtwin_ingest_load", "The fraction of time for which the node's event loop is busy")
 MOVES = Counter("gridtwin_ingest_moves", "Requests to gateways to use another replica")
+MOVING_AREAS = Gauge("gridtwin_ingest_moving_areas", "Areas that two shards store, because their move is unfinished")
