@@ -44,7 +44,7 @@ async def collect_changes(
     changes = changes[is_requested[changes["breaker_index"]]]
     is_merged[changes["breaker_index"][changes["event_time_us"] == UNRESOLVED_US]] = True
     changes = changes[~is_merged[changes["breaker_index"]]]
-    changes = changes[np.argsort(changes["breaker_index"], kind="stable")]
+    changes = changes.take(np.argsort(changes["breaker_index"], kind="stable"))
     if not is_merged.any():
         return changes
     fetch_runs = partial(scans.fetch_breaker_runs, system, manifest, list_areas(is_merged))
