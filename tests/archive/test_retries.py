@@ -8,7 +8,8 @@ from types import SimpleNamespace
 import pytest
 
 from gridtwin.backup import schedule
-from gridtwin.errors import UnavailableError
+from gridtwin.cli.backup import _run_backup
+from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.log import object_stores
 
 CONFLICT, SLOW_DOWN, DENIED = (409, "ConditionalRequestConflict"), (503, "SlowDown"), (403, "AccessDenied")
@@ -50,13 +51,22 @@ def test_an_upload_is_repeated_while_the_server_asks_for_that(monkeypatch, error
 
 
 def test_a_failed_backup_is_repeated_before_the_next_is_due(monkeypatch):
-    outcomes, delays_s, messages = iter([False, False, True, False]), [], []
+    outcomes, delays_s, messages, numbers = iter([False, False, True, False]), [], [], []
 
-    def run_backup():
+    def run_backup(previous_number):
+        numbers.append(previous_number)
         if not next(outcomes):
             raise UnavailableError("no quorum")
+        return 7
 
     monkeypatch.setattr(schedule, "time", SimpleNamespace(sleep=delays_s.append, monotonic=lambda: 0.0))
     with pytest.raises(StopIteration):
         schedule.run_periodically(run_backup, 900, messages.append)
     assert (delays_s, len(messages)) == ([5, 10, 900, 5], 3)
+    assert numbers == [0, 0, 0, 7, 7]
+
+
+def test_a_schedule_begins_no_new_backup_below_a_lost_mount(tmp_path):
+    with pytest.raises(InvalidInputError, match="lacks snapshot 7"):
+        _run_backup(tmp_path, str(tmp_path / "mount" / "backup"), None, False, 7)
+    assert not (tmp_path / "mount").exists()

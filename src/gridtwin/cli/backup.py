@@ -1,6 +1,7 @@
 """`gridtwin backup` and `gridtwin restore`."""
 
 import os
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -46,13 +47,17 @@ def create_backup(
     from gridtwin.runtime.config_file import load_config
 
     if interval_s is None:
-        return _run_backup(config_path, location, endpoint_url, verify)
+        _run_backup(config_path, location, endpoint_url, verify, 0)
+        return
     load_config(config_path), _open_backup(location, endpoint_url)  # A mistake in the arguments ends the command.
     with stop_on_signal():
-        run_periodically(lambda: _run_backup(config_path, location, endpoint_url, verify), interval_s, _report_progress)
+        run_periodically(
+            partial(_run_backup, config_path, location, endpoint_url, verify), interval_s, _report_progress
+        )
 
 
-def _run_backup(config_path: Path, location: str, endpoint_url: str | None, verify: bool) -> None:
+def _run_backup(config_path: Path, location: str, endpoint_url: str | None, verify: bool, previous_number: int) -> int:
+    """Return the number of the snapshot. `previous_number` is that of this command's last one, or 0."""
     from gridtwin.backup.create import BackupRun
     from gridtwin.backup.key_directory import KeyDirectory
     from gridtwin.backup.verification import find_damage
@@ -63,6 +68,12 @@ def _run_backup(config_path: Path, location: str, endpoint_url: str | None, veri
     from gridtwin.runtime.secret_paths import SecretPaths
 
     backup, path = _open_backup(location, endpoint_url), resolve_config_path(config_path)
+    if previous_number and backup.find_last_number() < previous_number:
+        # A new backup there could be on the disk below a lost mount, which is often the cluster's own.
+        raise InvalidInputError(
+            f"{backup.location} lacks snapshot {previous_number}, which this command has written; mount it again, "
+            "or restart the command to begin a new backup there"
+        )
     number, state, copied_bytes = run_operation(
         load_config(path), lambda cluster: BackupRun(create_context(cluster), path, backup, _report_progress).run()
     )
@@ -71,11 +82,12 @@ def _run_backup(config_path: Path, location: str, endpoint_url: str | None, veri
         f"{copied_bytes / 2**20:.1f} MiB of the log were new"
     )
     keys = KeyDirectory(read_certificate(SecretPaths.from_config(load_config(path)).ca_certificate))
-    if os.path.exists(keys.key_path):
+    if not previous_number and os.path.exists(keys.key_path):
         typer.echo(f"Its secrets are encrypted with {keys.key_path}. Keep a copy of that file elsewhere.")
     if verify and (problems := list(find_damage(backup, number))):
         _report_progress("\n".join(problems))
         raise InvalidInputError(f"{backup.location} has {len(problems)} damaged objects; back up to a new location")
+    return number
 
 
 def restore_backup(
