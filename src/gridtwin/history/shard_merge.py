@@ -46,7 +46,7 @@ async def collect_changes(
     changes = changes[~is_merged[changes["breaker_index"]]]
     changes = changes.take(np.argsort(changes["breaker_index"], kind="stable"))
     if not is_merged.any():
-        return changes
+        return np.asarray(changes)
     fetch_runs = partial(scans.fetch_breaker_runs, system, manifest, list_areas(is_merged))
     return np.concatenate([changes, await merge_shard_reports(sensors, is_merged, query, fetch_runs)])
 
