@@ -105,7 +105,15 @@ def compare_findings(path, reference_path, process_count):
             if (expected is None) != (row.outcome == "no_solution"):
                 print(f"{row.kind} {row.id}: {row.describe_finding()}; reference {str(expected)[:200]}")
             continue
-        errors["max_loading_percent"] = max(errors["max_loading_percent"], abs(row.max_loading_percent - expected[0]))
+        # The reference solves only the largest island, and another that runs on may have the highest loading.
+        if row.max_loading_percent > expected[0] + 0.5:
+            print(
+                f"{row.kind} {row.id}: {row.max_loading_percent}% against {expected[0]:.2f}%, {row.describe_finding()}"
+            )
+        else:
+            errors["max_loading_percent"] = max(
+                errors["max_loading_percent"], abs(row.max_loading_percent - expected[0])
+            )
         errors["min_voltage_pu"] = max(errors["min_voltage_pu"], abs(row.min_voltage_pu - expected[1]))
         found = {(item.kind, item.element_id): item.value for item in row.violations}
         for key, value in expected[2].items():

@@ -152,7 +152,7 @@ async def test_stored_request_is_not_read_back():
     answers = AsyncMock()
     dispatcher = create_dispatcher(answers=answers)
     await dispatcher.store_request(REQUEST)
-    assert await dispatcher.read_request(REQUEST.compute_id()) == REQUEST
+    assert await dispatcher.read_request(REQUEST.compute_id(), WhatIfRequest) == REQUEST
     answers.get_answer.assert_not_called()
 
 

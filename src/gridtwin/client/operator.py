@@ -10,6 +10,7 @@ from gridtwin.client.operator_contingencies import ContingencyClient
 from gridtwin.client.operator_history import HistoryClient
 from gridtwin.client.operator_staleness import ExportedState, expire_breakers
 from gridtwin.client.operator_subscription import Subscription
+from gridtwin.client.operator_switching import SwitchingClient
 from gridtwin.client.operator_telemetry import TelemetryClient
 from gridtwin.client.operator_transport import Parameters
 from gridtwin.client.operator_update import CurrencyClaim, Update, read_monotonic_clock_s
@@ -19,7 +20,7 @@ from gridtwin.protocol import operator as wire
 from gridtwin.protocol.subscription import decode_update
 
 
-class OperatorClient(AlarmClient, ContingencyClient, HistoryClient, TelemetryClient, WhatIfClient):
+class OperatorClient(AlarmClient, ContingencyClient, HistoryClient, SwitchingClient, TelemetryClient, WhatIfClient):
     """Reads versions from whichever API node answers, and never returns a lower one as the latest.
 
     async with OperatorClient("clients/viewer.toml") as client, client.subscribe(areas=[0, 1]) as updates:

@@ -69,16 +69,20 @@ def _find_element(table: Branches | Generators, action: Action) -> int:
 
 
 def _find_row(ids: NDArray[Any], action: Action) -> int:
-    text = str(action.id)
+    return find_row(ids, action.id, action.type.partition("_")[2])
+
+
+def find_row(ids: NDArray[Any], element_id: int | str, element: str) -> int:
+    """`element` names the kind in an error."""
+    text = str(element_id)
     if ids.dtype.kind == "S":
         rows = np.flatnonzero(ids == text.encode(errors="replace"))
     else:
         rows = np.flatnonzero(ids == int(text)) if text.removeprefix("-").isdecimal() else np.zeros(0, np.intp)
-    element = action.type.partition("_")[2]
     if len(rows) == 0:
-        raise NotFoundError(f"{element} id={action.id!r} does not exist")
+        raise NotFoundError(f"{element} id={element_id!r} does not exist")
     if len(rows) > 1:
         raise InvalidInputError(
-            f"{element} id={action.id!r} is ambiguous; expected one of the rows {rows[:9].tolist()}"
+            f"{element} id={element_id!r} is ambiguous; expected one of the rows {rows[:9].tolist()}"
         )
     return int(rows[0])

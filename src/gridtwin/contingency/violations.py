@@ -75,7 +75,7 @@ def _list_violations(
     return violations
 
 
-def _is_worse(violation: wire.LimitViolation, earlier_value: float | None) -> bool:
+def is_worse(violation: wire.LimitViolation, earlier_value: float | None) -> bool:
     if earlier_value is None:
         return True
     change = violation.value / earlier_value - 1
@@ -100,7 +100,7 @@ def list_new_violations(
         earlier = list_simulated_violations(base, base.solution, base.flow_mva)
         earlier_values = {(item.kind, item.element_id): item.value for item in earlier}
     final = list_simulated_violations(base, outcome.solution, base.compute_final_flows(outcome))
-    return [item for item in final if _is_worse(item, earlier_values.get((item.kind, item.element_id)))]
+    return [item for item in final if is_worse(item, earlier_values.get((item.kind, item.element_id)))]
 
 
 def list_existing_violations(

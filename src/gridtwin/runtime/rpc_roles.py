@@ -138,6 +138,7 @@ SENDER_ROLES: dict[str, tuple[Role, ...]] = {
     "GetRequestedRun": ("api",),
     "GetWhatIfProgress": ("api",),
     "ListSwitchedBreakers": ("api",),
+    "SubmitSwitchingOrder": ("api",),
     "SubmitWhatIf": ("api",),
     "WaitForWhatIf": ("api",),
 }

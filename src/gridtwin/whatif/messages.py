@@ -2,7 +2,10 @@
 
 import msgspec
 
+from gridtwin.protocol.switching import SwitchingOrder
 from gridtwin.protocol.what_if import JobStatus, WhatIfRequest
+
+JobRequest = WhatIfRequest | SwitchingOrder
 
 
 class SubmitWhatIf(msgspec.Struct):
@@ -10,6 +13,17 @@ class SubmitWhatIf(msgspec.Struct):
 
     request: WhatIfRequest
     owner: str
+
+
+class SubmitSwitchingOrder(msgspec.Struct):
+    """Its job is then like a what-if's."""
+
+    request: SwitchingOrder
+    owner: str
+
+
+def create_submission(request: JobRequest, owner: str) -> SubmitWhatIf | SubmitSwitchingOrder:
+    return SubmitWhatIf(request, owner) if isinstance(request, WhatIfRequest) else SubmitSwitchingOrder(request, owner)
 
 
 class GetWhatIfProgress(msgspec.Struct):

@@ -11,6 +11,7 @@ import numpy as np
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray, Int64Array
 from gridtwin.contingency.actions import Outage
 from gridtwin.contingency.cascade import BaseCase, run_cascade
+from gridtwin.contingency.islands import find_separated_buses
 from gridtwin.contingency.outcome_report import compute_lost_outputs
 from gridtwin.contingency.security.batch_solver import BatchSolver, OutageState
 from gridtwin.contingency.security.lanes import LANE_COUNT
@@ -90,6 +91,11 @@ class SecurityAnalysis:
         else:
             outage = Outage(generator_indices=[number - self._branch_count])
         outcome = next(run_cascade(base, outage))
+        if outcome.has_collapsed[0] and number < self._branch_count:
+            # A separated part that cannot run by itself is lost. The rest of the grid may still have a solution.
+            is_conducting = base.case.network.is_conducting & (np.arange(self._branch_count) != number)
+            outage.bus_indices = find_separated_buses(base.case.network.bus_graph, is_conducting, number).tolist()
+            outcome = next(run_cascade(base, outage)) if outage.bus_indices else outcome
         loading_percent = compute_loadings(base, outcome.solution, base.compute_final_flows(outcome))
         voltage_pu = np.where(outcome.solution.is_energized, outcome.solution.magnitude_pu, np.nan)
         checks = (

@@ -8,7 +8,7 @@ import numpy as np
 from gridtwin.arrays import BoolArray, IndexArray
 from gridtwin.contingency.actions import ActionResolver
 from gridtwin.contingency.cascade import BaseCase, solve_base_case
-from gridtwin.contingency.case import Case, build_case, get_published_flows
+from gridtwin.contingency.case import FINE_TOLERANCE_SCALE, Case, build_case, get_published_flows
 from gridtwin.contingency.equilibrium import Relief, expand_neighbourhood, find_equilibrium, solve_case
 from gridtwin.contingency.outcome_report import MAX_NAMED_COUNT
 from gridtwin.contingency.relevance import find_assumed_outputs
@@ -30,8 +30,6 @@ from gridtwin.protocol.contingencies import BaseCaseSummary, OutageId
 
 LOAD_ITERATION_COUNT = 4
 """For a model's power flow with loads that follow the voltage."""
-TOLERANCE_SCALE = 0.1
-"""For `Case`. A what-if's tolerances move voltages by up to 0.002 pu, which decides a marginal violation."""
 
 
 @dataclass(frozen=True)
@@ -67,7 +65,7 @@ def prepare_version(
         _remove_reactive_limits(case)
     base = solve_base_case(case, get_published_flows(state))
     restore_limited_setpoints(base, state, assumed.model_setpoint_pu)
-    case.tolerance_scale = TOLERANCE_SCALE
+    case.tolerance_scale = FINE_TOLERANCE_SCALE
     is_injection_assumed = assumed.is_injection_assumed & base.solution.is_energized
     is_assumed = is_injection_assumed | (state.energized["label"] == Label.UNKNOWN)
     is_assumed[case.network.ends[:, assumed.is_end_assumed.any(axis=0)]] = True
@@ -144,7 +142,7 @@ def prepare_model(
     system, state = create_model_state(grid)
     (case, assumed), warnings = build_case(system, state, "ac"), []
     case.generators.voltage_setpoint_pu[:] = assumed.model_setpoint_pu
-    case.tolerance_scale = TOLERANCE_SCALE
+    case.tolerance_scale = FINE_TOLERANCE_SCALE
     if has_reactive_limits:
         limited, relief = case.copy(), Relief()
         solution = solve_case(limited)

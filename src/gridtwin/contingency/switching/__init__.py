@@ -1,0 +1,1 @@
+"""Checks a switching order: steps that apply in sequence to one version."""
