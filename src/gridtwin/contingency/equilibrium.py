@@ -284,6 +284,7 @@ def find_equilibrium(
     network, is_included = case.network, ~np.isnan(previous.magnitude_pu)
     relief_count, is_restarted = np.zeros(len(is_included), np.int32), np.zeros_like(is_included)
     reactive_round_count = collapse_round_count = balancing_round_count = 0
+    may_release = allow_cold_start
     voltages = _solve_with_cold_start(case) if allow_cold_start else _solve_ac(case)
     while True:
         is_diverged = voltages.nodes.is_diverged
@@ -302,6 +303,8 @@ def find_equilibrium(
         elif (is_collapsed & ~is_restarted).any():
             scale = np.abs(base_voltage_pu / case.voltage_pu)
             np.multiply(case.voltage_pu, scale, out=case.voltage_pu, where=is_collapsed)
+        elif may_release and _release_pockets(case, is_collapsed, voltages):
+            may_release = False
         else:
             reactive_round_count, collapse_round_count = 0, collapse_round_count + 1
             if collapse_round_count > MAX_COLLAPSE_ROUND_COUNT:
@@ -519,19 +522,36 @@ def _relieve_reactive(case: Case, voltages: _Voltages, relief: Relief) -> bool:
     return True
 
 
+def _find_pockets(case: Case, is_collapsed: BoolArray, divergence: FloatArray) -> tuple[BoolArray, BoolArray]:
+    """Return the buses that collapse, and the worst of each island.
+
+    Close to a collapse, Newton's step is the Jacobian's singular vector, so the pocket is where that step is large.
+    """
+    island, peak = case.network.bus_island, np.zeros(case.network.island_count)
+    np.maximum.at(peak, island, divergence)
+    return is_collapsed & (divergence >= POCKET_THRESHOLD * peak[island]), is_collapsed & (divergence == peak[island])
+
+
+def _release_pockets(case: Case, is_collapsed: BoolArray, voltages: _Voltages) -> bool:
+    """Let the pockets' generators regulate again, since one may be at the wrong limit now. Return whether any does."""
+    divergence = voltages.nodes.divergence[case.network.structure.bus_node]
+    is_released = _find_pockets(case, is_collapsed, divergence)[0][case.generators.bus_index] & (
+        case.reactive_limit != 0
+    )
+    case.reactive_limit[is_released] = 0
+    return bool(is_released.any())
+
+
 def _relieve_collapse(
     case: Case, is_collapsed: BoolArray, divergence: FloatArray, relief_count: IndexArray, relief: Relief
 ) -> None:
     """In each island without a solution, reduce the exchange between the collapsing pocket and the rest.
 
-    Close to a collapse, Newton's step is the Jacobian's singular vector, so the pocket is where that step is large. A
-    pocket that imports sheds load, one that exports curtails generation, and one that keeps collapsing is lost.
+    A pocket that imports sheds load, one that exports curtails generation, and one that keeps collapsing is lost.
     """
     generators, island, island_count = case.generators, case.network.bus_island, case.network.island_count
-    bus, peak = generators.bus_index, np.zeros(island_count)
-    np.maximum.at(peak, island, divergence)
-    is_pocket = is_collapsed & (divergence >= POCKET_THRESHOLD * peak[island])
-    is_exhausted = is_pocket & (divergence == peak[island]) & (relief_count >= MAX_RELIEF_COUNT)
+    bus, (is_pocket, is_worst) = generators.bus_index, _find_pockets(case, is_collapsed, divergence)
+    is_exhausted = is_worst & (relief_count >= MAX_RELIEF_COUNT)
     is_lost = is_pocket & np.isin(island, island[is_exhausted])
     ends = get_branch_ends(case)
     case.is_closed[:, is_lost[ends[0]] != is_lost[ends[1]]] = False

@@ -10,7 +10,8 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray, Int64Array
 from gridtwin.contingency.actions import Outage
-from gridtwin.contingency.cascade import BaseCase, run_cascade
+from gridtwin.contingency.cascade import BaseCase, Outcome, run_cascade
+from gridtwin.contingency.equilibrium import find_sources
 from gridtwin.contingency.islands import find_separated_buses
 from gridtwin.contingency.outcome_report import compute_lost_outputs
 from gridtwin.contingency.security.batch_solver import BatchSolver, OutageState
@@ -81,21 +82,29 @@ class SecurityAnalysis:
                 for number, state in zip(batch, states, strict=True):
                     yield number, state or self.solve_as_what_if(number)
 
+    def _run_first_step(self, number: int) -> Outcome:
+        """A separated part runs on only if it has load and a solution. Otherwise it is lost, whatever the rest does."""
+        base, network = self.base, self.base.case.network
+        if number >= self._branch_count:
+            return next(run_cascade(base, Outage(generator_indices=[number - self._branch_count])))
+        ends, is_conducting = {(number, 0): False, (number, 1): False}, network.is_conducting.copy()
+        is_conducting[number] = False
+        buses = find_separated_buses(network.bus_graph, is_conducting, number)
+        suppliers = base.case.generators.bus_index[find_sources(base.case) & base.case.can_supply_island]
+        suppliers = suppliers[network.bus_island[suppliers] == network.bus_island[self._outage_bus[number]]]
+        may_stop = network.is_conducting[number] and len(buses) > 0 and not np.isin(suppliers, buses).all()
+        if not may_stop or base.case.compute_bus_loads()[buses].any():
+            outcome = next(run_cascade(base, Outage(ends)))
+            if not (may_stop and outcome.has_collapsed[0]):
+                return outcome
+        return next(run_cascade(base, Outage(ends, bus_indices=buses.tolist())))
+
     def solve_as_what_if(self, number: int) -> OutageState:
         """Take the first step of the outage's cascade, which has every rule and a full Newton method."""
         base, thresholds, self.fallback_count = self.base, self._thresholds, self.fallback_count + 1
         if np.isnan(base.solution.magnitude_pu[self._outage_bus[number]]):
             return OutageState(math.nan, math.nan, math.nan, 0.0, 0.0, [], exceeds_limit=False, has_collapsed=True)
-        if number < self._branch_count:
-            outage = Outage({(number, 0): False, (number, 1): False})
-        else:
-            outage = Outage(generator_indices=[number - self._branch_count])
-        outcome = next(run_cascade(base, outage))
-        if outcome.has_collapsed[0] and number < self._branch_count:
-            # A separated part that cannot run by itself is lost. The rest of the grid may still have a solution.
-            is_conducting = base.case.network.is_conducting & (np.arange(self._branch_count) != number)
-            outage.bus_indices = find_separated_buses(base.case.network.bus_graph, is_conducting, number).tolist()
-            outcome = next(run_cascade(base, outage)) if outage.bus_indices else outcome
+        outcome = self._run_first_step(number)
         loading_percent = compute_loadings(base, outcome.solution, base.compute_final_flows(outcome))
         voltage_pu = np.where(outcome.solution.is_energized, outcome.solution.magnitude_pu, np.nan)
         checks = (
