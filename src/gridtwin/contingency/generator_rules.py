@@ -112,6 +112,8 @@ def switch_reactive_limits(
             largest = largest_limited[island[row]]
             if new_side[row] != 0 and (largest < 0 or limits.capacity_mw[row] > limits.capacity_mw[largest]):
                 largest_limited[island[row]] = row
+        elif limits.range_mvar[row] <= tolerance_mvar:
+            continue  # Released, it would only return to the same output.
         elif side[row] * (voltage_pu[row] - limits.setpoint_pu[row]) > limits.release_tolerance_pu * (
             RELEASE_BACKOFF ** release_count[row]
         ):

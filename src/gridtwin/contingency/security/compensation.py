@@ -11,11 +11,12 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray
 from gridtwin.contingency.blocks import scatter_column
+from gridtwin.contingency.security.lanes import LANE_COUNT, fill_lanes, load_lanes, sum_lanes
 from gridtwin.contingency.security.passes import Linearization
-from gridtwin.jit import compile_leaf_kernel
+from gridtwin.jit import compile_inline_kernel, compile_leaf_kernel
 from gridtwin.structs import Struct, define_struct
 
-MAX_SLOT_COUNT = 128
+MAX_SLOT_COUNT = 320
 BRANCH_SLOT_END = 5
 """Slots 1 to 4 of a branch outage are the angle and the magnitude at its two ends."""
 REGULATION_PU = 1e11
@@ -75,6 +76,18 @@ def find_magnitude_slot(slots: Compensation, node: int) -> int:
     return -1
 
 
+@compile_inline_kernel
+def _multiply_paths(row: FloatArray, column: FloatArray, length: int) -> float:
+    """Return the dot product of the first `length` pairs."""
+    vector_count, products = 2 * length // LANE_COUNT, fill_lanes(0.0)
+    for index in range(vector_count):
+        products += load_lanes(row, index) * load_lanes(column, index)
+    total = sum_lanes(products)
+    for depth in range(vector_count * LANE_COUNT // 2, length):
+        total += row[depth, 0] * column[depth, 0] + row[depth, 1] * column[depth, 1]
+    return total
+
+
 @compile_leaf_kernel
 def add_slot(base: Linearization, slots: Compensation, node: np.int64, part: int) -> int:
     slot, length = slots.slot_count, np.int64(base.depth[node]) + 1
@@ -94,14 +107,12 @@ def add_slot(base: Linearization, slots: Compensation, node: np.int64, part: int
         row[depth, 1] = diagonal[current, 1] * angle + diagonal[current, 3] * magnitude
         current = np.int64(base.row[first]) if depth else current
     for other in range(slot + 1):
-        other_start, forward, backward = other * slots.stride, 0.0, 0.0
-        other_column, other_row = slots.columns[other_start:], slots.rows[other_start:]
-        for depth in range(min(length, np.int64(base.depth[slots.node[other]]) + 1)):
-            if slots.paths[other_start + depth] != path[depth]:
-                break
-            forward += row[depth, 0] * other_column[depth, 0] + row[depth, 1] * other_column[depth, 1]
-            backward += other_row[depth, 0] * column[depth, 0] + other_row[depth, 1] * column[depth, 1]
-        slots.inverse[slot, other], slots.inverse[other, slot] = forward, backward
+        other_start, low, high = other * slots.stride, 0, int(min(length, np.int64(base.depth[slots.node[other]]) + 1))
+        while low < high:  # The paths are equal up to their last common ancestor.
+            middle = (low + high) // 2
+            low, high = (middle + 1, high) if slots.paths[other_start + middle] == path[middle] else (low, middle)
+        slots.inverse[slot, other] = _multiply_paths(row, slots.columns[other_start:], low)
+        slots.inverse[other, slot] = _multiply_paths(slots.rows[other_start:], column, low)
     slots.inverse[slot, 0] = -base.response[node, part]
     return slot
 
@@ -128,10 +139,16 @@ def _factorize_system(slots: Compensation) -> None:
     """LU with scaled rows and partial pivoting. A singular system gives NaN, and so a failed outage."""
     count, system = slots.slot_count, slots.system
     for slot in range(count):
-        largest = 0.0
+        largest, is_fixed = 0.0, _is_fixed(slots, slot)
+        if slot < BRANCH_SLOT_END:
+            for other in range(count):
+                system[slot, other] = _apply_equation(slots, slot, slots.inverse, other)
+        else:
+            factor = 1.0 if is_fixed else -REGULATION_PU * slots.is_freed[slot]
+            for other in range(count):
+                system[slot, other] = factor * slots.inverse[slot, other]
+        system[slot, slot] += not is_fixed
         for other in range(count):
-            identity = 1.0 if other == slot and not _is_fixed(slots, slot) else 0.0
-            system[slot, other] = identity + _apply_equation(slots, slot, slots.inverse, other)
             largest = max(largest, abs(system[slot, other]))
         slots.vectors[slot, 2] = 1 / largest
         for other in range(count):

@@ -1,9 +1,9 @@
 """A vector of LANE_COUNT floats as a value in kernels. Numba does not reliably vectorize short inner loops.
 
-Vectors support +, -, * and /, with each other and with numbers. No operation mixes lanes, so the result in one lane
-does not depend on the others.
+Vectors support +, -, * and /, with each other and with numbers. Only `sum_lanes` mixes lanes.
 """
 
+import functools
 import math
 import operator
 from collections.abc import Callable
@@ -98,6 +98,21 @@ def _type_comparison(_context: Any, first: Any, second: Any) -> Any:
     return types.boolean(first, second), generate_code
 
 
+def _type_filling(_context: Any, number: Any) -> Any:
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return _convert_operands(context, builder, signature.args, arguments)[0]
+
+    return _LANES(number), generate_code
+
+
+def _type_sum(_context: Any, vector: Any) -> Any:
+    def generate_code(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        lanes = (builder.extract_element(arguments[0], ir.IntType(32)(lane)) for lane in range(LANE_COUNT))
+        return functools.reduce(builder.fadd, lanes)
+
+    return types.float64(vector), generate_code
+
+
 def _define_operator(functions: tuple[Any, ...], instruction: str) -> None:
     def type_operation(_context: Any) -> Any:
         return lambda first, second: _LANES if _LANES in (first, second) else None
@@ -122,6 +137,8 @@ load_lanes = cast(Callable[[FloatArray, Any], Lanes], extending.intrinsic(_type_
 store_lanes = cast(Callable[[FloatArray, Any, Lanes], None], extending.intrinsic(_type_store))
 select_greater = cast(Callable[[Lanes, Lanes, Lanes, Lanes], Lanes], extending.intrinsic(_type_selection))
 """(first, second, if_greater, otherwise): in each lane, `if_greater if first > second else otherwise`."""
+fill_lanes = cast(Callable[[float], Lanes], extending.intrinsic(_type_filling))
+sum_lanes = cast(Callable[[Lanes], float], extending.intrinsic(_type_sum))
 is_any_greater = cast(Callable[[Lanes, Lanes], bool], extending.intrinsic(_type_comparison))
 
 

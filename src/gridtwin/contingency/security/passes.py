@@ -10,6 +10,7 @@ from gridtwin.contingency.factorization import UnsignedArray
 from gridtwin.contingency.security.lanes import (
     LANE_COUNT,
     Lanes,
+    fill_lanes,
     is_any_greater,
     load_lanes,
     load_pair,
@@ -118,7 +119,7 @@ def add_voltage_dependence(base: Linearization, voltage: FloatArray, residual: F
 @compile_leaf_kernel
 def measure_residuals(residual: FloatArray, largest_square: FloatArray) -> None:
     """Write each lane's largest squared residual, or NaN if any is not finite."""
-    largest = total = select_greater(0.0, 0.0, 0.0, 0.0)
+    largest = total = fill_lanes(0.0)
     for node in range(len(residual)):
         active, reactive = load_pair(residual, node)
         square = active * active + reactive * reactive
@@ -180,7 +181,7 @@ def _record_findings(monitor: Monitor, kind: int, index: int, threshold: float, 
 def check_limits(base: Linearization, voltage: FloatArray, lost_branch: FloatArray, monitor: Monitor) -> None:
     """Check all but each lane's `lost_branch`, and the nodes whose voltage is NaN with their branches."""
     lost, squares, monitor.finding_count = load_lanes(lost_branch, 0), monitor.extremes[0], 0
-    zero = highest_loading = highest = is_beyond = select_greater(0.0, 0.0, 0.0, 0.0)
+    zero = highest_loading = highest = is_beyond = fill_lanes(0.0)
     for branch in range(len(base.ends)):
         loading = zero
         for side in range(2):
@@ -199,7 +200,7 @@ def check_limits(base: Linearization, voltage: FloatArray, lost_branch: FloatArr
         if is_any_greater(loading, monitor.loading_threshold[branch]):
             store_lanes(squares, 0, loading)
             _record_findings(monitor, OVERLOAD, branch, monitor.loading_threshold[branch], squares)
-    lowest = zero + math.inf
+    lowest = fill_lanes(math.inf)
     for node in range(len(voltage)):
         low, high = monitor.voltage_thresholds[node, 0], monitor.voltage_thresholds[node, 1]
         if not math.isnan(low):
