@@ -9,7 +9,7 @@ import { type Store, type Tab, TAB_TITLES } from "./store";
 const ELEMENT_KINDS: ElementKind[] = ["substation", "bus", "branch", "breaker", "gateway", "area"];
 const SOURCE_FIELDS = ["version", "known", "whatif", "time"];
 /** A change of only these fields is no new entry in the browser's history. */
-const MINOR_FIELDS = ["layer", "step"];
+const MINOR_FIELDS = ["layer", "step", "order"];
 
 /** While the page follows an address, it may correct that address but must not add an entry. */
 let isFollowing = true;
@@ -45,6 +45,7 @@ function describeView(store: Store): URLSearchParams {
     fields.set("whatif", mode.simulation.job.id);
     fields.set("step", String(store.simulationStep));
   }
+  if (tab === "orders" && store.orders.jobId) fields.set("order", store.orders.jobId);
   if (tab !== getDefaultTab(fields)) fields.set("tab", tab);
   if (layer !== "voltage") fields.set("layer", layer);
   if (selection) fields.set(selection.kind, model.getId(selection));
@@ -126,6 +127,7 @@ export function followLink(store: Store): void {
     tab: Object.hasOwn(TAB_TITLES, tab) ? (tab as Tab) : getDefaultTab(fields),
     ...resolveElements(store.model, fields),
   });
+  if (fields.has("order")) store.orders.loadOrder(fields.get("order")!);
   const sourceError = showSource(store, fields);
   store.showLinkedElements((model) => ({ ...sourceError, ...resolveElements(model, fields) }));
 }

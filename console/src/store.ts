@@ -6,6 +6,7 @@ import type { Decoder } from "./data/decoder";
 import type { DecodeResult } from "./data/messages";
 import type { ElementRef, GridModel } from "./data/model";
 import { ModelCache } from "./data/models";
+import { OrderEditor } from "./data/orders";
 import { type Action, collectChanges, type Job, type Simulation } from "./data/simulation";
 import { GridState } from "./data/state";
 import type { LiveVersion } from "./data/subscription";
@@ -66,6 +67,7 @@ export const TAB_TITLES = {
   overrides: "Overrides",
   contingencies: "N-1",
   whatif: "What-if",
+  orders: "Orders",
   history: "History",
 };
 export type Tab = keyof typeof TAB_TITLES;
@@ -100,6 +102,7 @@ export class Store {
   fixedSource?: Source;
   readonly alarms: AlarmFeed;
   readonly models: ModelCache;
+  readonly orders: OrderEditor;
   private loadCount = 0;
   private requestedTimeMs?: number;
   private linkedView?: { loadCount: number; liveModelHash?: string; resolve: (model: GridModel) => Partial<Store> };
@@ -124,6 +127,7 @@ export class Store {
   ) {
     this.alarms = new AlarmFeed(api, render);
     this.models = new ModelCache(api, model);
+    this.orders = new OrderEditor(api, render);
   }
 
   get canOperate(): boolean {

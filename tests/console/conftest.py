@@ -1,8 +1,11 @@
+import asyncio
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
+from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.initialization import get_profile_path
 from gridtwin.runtime.profile import load_profile
 from tests.console.cluster import run_cluster
@@ -76,3 +79,18 @@ def open_page(browser, supervisor):
 def page(open_page, field):
     """An operator's page, at the tab Grid, on which every voltage and breaker is known."""
     return wait_until_known(open_page())
+
+
+@pytest.fixture
+def call(supervisor):
+    """Calls a method of an OperatorClient in another thread, because the browser's driver has this one's event loop."""
+
+    def call(method, *arguments, role="operator", **options):
+        async def run():
+            async with OperatorClient(get_profile_path(supervisor.config_path, role), timeout_s=TIMEOUT_S) as client:
+                return await getattr(client, method)(*arguments, **options)
+
+        with ThreadPoolExecutor() as pool:
+            return pool.submit(asyncio.run, run()).result()
+
+    return call

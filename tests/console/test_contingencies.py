@@ -1,15 +1,12 @@
 """N-1 on a running cluster with two what-if nodes: in the client, the alarm list and the browser."""
 
-import asyncio
 import json
 import re
 import urllib.request
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from playwright.sync_api import expect
 
-from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.initialization import get_profile_path
 from gridtwin.errors import NotFoundError, PermissionDeniedError
 from gridtwin.protocol.contingencies import OutageId
@@ -24,21 +21,6 @@ from tests.polling import TIMEOUT_S, wait_until
 def supervisor(system, tmp_path_factory):
     with run_cluster(tmp_path_factory.mktemp("console"), system, has_contingencies=True) as supervisor:
         yield supervisor
-
-
-@pytest.fixture
-def call(supervisor, page):
-    """Calls a method of an OperatorClient in another thread, because the browser's driver has this one's event loop."""
-
-    def call(method, *arguments, role="operator", **options):
-        async def run():
-            async with OperatorClient(get_profile_path(supervisor.config_path, role), timeout_s=TIMEOUT_S) as client:
-                return await getattr(client, method)(*arguments, **options)
-
-        with ThreadPoolExecutor() as pool:
-            return pool.submit(asyncio.run, run()).result()
-
-    return call
 
 
 def get_branch_id(system, name):
@@ -70,7 +52,7 @@ def test_a_violation_raises_an_alarm_that_a_client_of_release_0_4_is_not_sent(pa
     assert "contingency" not in kinds
 
 
-def test_a_list_of_outages_is_checked_and_refused_where_it_is_wrong(call, system):
+def test_a_list_of_outages_is_checked_and_refused_where_it_is_wrong(page, call, system):
     outage = OutageId("branch", get_branch_id(system, TRIGGER_NAME))
     run = call("run_contingencies", [outage])
     [row] = run.contingencies
@@ -84,7 +66,7 @@ def test_a_list_of_outages_is_checked_and_refused_where_it_is_wrong(call, system
         call("get_contingency_run", "0" * 32)
 
 
-def test_runs_continue_without_a_node_and_repeat_identically_after_all_are_lost(call, supervisor):
+def test_runs_continue_without_a_node_and_repeat_identically_after_all_are_lost(page, call, supervisor):
     first, second = (node.name for node in supervisor.config.get_nodes("whatif"))
     submitted = call("submit_contingency_run")
     supervisor.kill_node(first, restart=False)

@@ -13,6 +13,7 @@ import { Banners, getStatus, Header } from "./Header";
 import { HistoryPanel } from "./History";
 import { Inspector } from "./Inspector";
 import { MapView } from "./MapView";
+import { OrderPanel } from "./Orders";
 import { OverridePanel } from "./Overrides";
 import { TelemetryPanel } from "./Telemetry";
 import { WhatIfPanel } from "./WhatIf";
@@ -26,6 +27,7 @@ const PANELS: Record<Tab, ComponentType<ViewProps>> = {
   overrides: OverridePanel,
   contingencies: ContingencyPanel,
   whatif: WhatIfPanel,
+  orders: OrderPanel,
   history: HistoryPanel,
 };
 

@@ -6,6 +6,7 @@ import type { ElementRef } from "../data/model";
 import { type Action, hasSameTarget, type Job } from "../data/simulation";
 import { Position } from "../data/state";
 import { Note, Section, type ViewProps } from "./common";
+import { OrderButtons } from "./Orders";
 import { describeAction, WhatIfResult } from "./WhatIfResult";
 
 function listActions({ store, picture }: ViewProps, element: ElementRef): [title: string, action: Action][] {
@@ -44,6 +45,7 @@ export function WhatIfButtons({ element, ...view }: ViewProps & { element: Eleme
           {title}
         </button>
       ))}
+      <OrderButtons store={store} element={element} />
     </>
   );
 }

@@ -78,7 +78,13 @@ function SheddingSection({ store, simulation }: { store: Store; simulation: Simu
   );
 }
 
-function ViolationRow({ store, violation: { kind, element_id, value } }: { store: Store; violation: LimitViolation }) {
+export function ViolationRow({
+  store,
+  violation: { kind, element_id, value },
+}: {
+  store: Store;
+  violation: LimitViolation;
+}) {
   const isOverload = kind === "overload";
   return (
     <Row
