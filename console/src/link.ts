@@ -7,7 +7,7 @@ import { type Layer, LAYER_TITLES } from "./map/symbols";
 import { type Store, type Tab, TAB_TITLES } from "./store";
 
 const ELEMENT_KINDS: ElementKind[] = ["substation", "bus", "branch", "breaker", "gateway", "area"];
-const SOURCE_FIELDS = ["version", "known", "whatif", "time"];
+const SOURCE_FIELDS = ["version", "known", "whatif", "time", "centre"];
 /** A change of only these fields is no new entry in the browser's history. */
 const MINOR_FIELDS = ["layer", "step", "order"];
 
@@ -32,6 +32,16 @@ function getDefaultTab(fields: URLSearchParams): Tab {
   return fields.has("version") ? "history" : fields.has("whatif") ? "whatif" : "alarms";
 }
 
+function namesCentreData(fields: URLSearchParams): boolean {
+  return ["version", "whatif", "order"].some((name) => fields.has(name));
+}
+
+/** Returns the centre whose version, what-if or order the link names, unless the page shows that one. */
+function findOtherCentre({ api }: Store, fields: URLSearchParams): string | undefined {
+  const centre = fields.get("centre") ?? api.session.pair?.centre;
+  return api.centre && namesCentreData(fields) && centre !== api.centre ? centre : undefined;
+}
+
 function describeView(store: Store): URLSearchParams {
   const { fixedSource, selection, model, layer, tab, diagramSubstation } = store;
   const fields = new URLSearchParams();
@@ -46,6 +56,7 @@ function describeView(store: Store): URLSearchParams {
     fields.set("step", String(store.simulationStep));
   }
   if (tab === "orders" && store.orders.jobId) fields.set("order", store.orders.jobId);
+  if (namesCentreData(fields) && store.api.centre) fields.set("centre", store.api.centre);
   if (tab !== getDefaultTab(fields)) fields.set("tab", tab);
   if (layer !== "voltage") fields.set("layer", layer);
   if (selection) fields.set(selection.kind, model.getId(selection));
@@ -79,6 +90,7 @@ export function updateLink(store: Store): void {
 function showSource(store: Store, fields: URLSearchParams): Partial<Store> {
   const [current, mode] = [describeView(store), store.fixedSource?.mode];
   const [version, known, id, time] = SOURCE_FIELDS.map((name) => fields.get(name));
+  const centre = findOtherCentre(store, fields);
   const step = fields.get("step") ?? "1";
   if (
     ![version ?? "1", known ?? "1", time ?? "1", step].every((text) => /^\d{1,15}$/.test(text)) ||
@@ -86,6 +98,11 @@ function showSource(store: Store, fields: URLSearchParams): Partial<Store> {
   ) {
     store.showLive();
     return { error: "The link is incomplete or damaged, so the live grid is shown. Ask for the link again." };
+  } else if (centre) {
+    store.showLive();
+    return {
+      error: `The link is to a version of centre ${centre}, so the live grid is shown. Change to that centre, and open the link again.`,
+    };
   } else if (mode && !store.loading && SOURCE_FIELDS.every((name) => fields.get(name) === current.get(name))) {
     if (mode.kind === "simulation" && step !== current.get("step")) showStep(store, mode.simulation, Number(step));
   } else if (version) showHistory(store, Number(version), Number(known ?? version), Number(time) || undefined);
@@ -127,7 +144,7 @@ export function followLink(store: Store): void {
     tab: Object.hasOwn(TAB_TITLES, tab) ? (tab as Tab) : getDefaultTab(fields),
     ...resolveElements(store.model, fields),
   });
-  if (fields.has("order")) store.orders.loadOrder(fields.get("order")!);
+  if (fields.has("order") && !findOtherCentre(store, fields)) store.orders.loadOrder(fields.get("order")!);
   const sourceError = showSource(store, fields);
   store.showLinkedElements((model) => ({ ...sourceError, ...resolveElements(model, fields) }));
 }

@@ -1,10 +1,11 @@
 /** Signs in, loads the model, subscribes, and renders on every change and on the page's own timer. */
 
 import { render } from "preact";
-import { Api, ApiError, openSession } from "./data/api";
+import { ApiError, openSession } from "./data/api";
+import { Centres } from "./data/centres";
 import { Decoder } from "./data/decoder";
 import { GridModel, type ModelDocument } from "./data/model";
-import { Subscription } from "./data/subscription";
+import { type LiveVersion, Subscription } from "./data/subscription";
 import { preserveFocus } from "./focus";
 import { followLink, takeCredential, updateLink } from "./link";
 import { MapRenderer } from "./map/renderer";
@@ -15,11 +16,13 @@ import { getStatus } from "./views/Header";
 /** Without any other cause, the page renders this often, so that ages advance and the stale banner appears. */
 const TICK_INTERVAL_MS = 300;
 const RETRY_DELAY_MS = 1000;
+const CENTRE_CHECK_INTERVAL_MS = 200;
 
 const root = document.getElementById("root")!;
 // Both threads start while the model is loading.
 const decoder = new Decoder();
 const mapRenderer = new MapRenderer();
+let centreTimer = 0;
 
 async function retryWhileUnavailable<T>(description: string, request: () => Promise<T>): Promise<T> {
   render(<Splash message={`${description}…`} />, root);
@@ -32,6 +35,11 @@ async function retryWhileUnavailable<T>(description: string, request: () => Prom
       await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
     }
   }
+}
+
+function isUsable({ claim, encoded: { header } }: LiveVersion, areaCount: number): boolean {
+  const hasTelemetry = 2 * header.silent_areas.length <= areaCount;
+  return hasTelemetry && claim.getRemainingS() > 0 && header.stale_areas.length < areaCount;
 }
 
 function reloadPage(): void {
@@ -50,7 +58,7 @@ function showSignIn(error?: string): void {
   render(<SignIn error={error} onSubmit={signIn} />, root);
 }
 
-function runConsole(api: Api, model: GridModel): void {
+function runConsole(centres: Centres, model: GridModel): void {
   let [isRunning, isRenderScheduled, renderedAtMs] = [true, false, 0];
   const renderApp = () => {
     isRenderScheduled = false;
@@ -69,12 +77,13 @@ function runConsole(api: Api, model: GridModel): void {
   const endSession = (error?: string) => {
     isRunning = false;
     clearInterval(timer);
+    clearInterval(centreTimer);
     listeners.abort();
     subscription.close();
     store.close();
     showSignIn(error);
   };
-  const store = new Store(api, model, decoder, mapRenderer, scheduleRender, () => endSession());
+  const store = new Store(centres, model, decoder, mapRenderer, scheduleRender, () => endSession());
   const listeners = new AbortController();
   const timer = setInterval(() => performance.now() - renderedAtMs > TICK_INTERVAL_MS && store.update(), 100);
   document.addEventListener("visibilitychange", () => store.update(), listeners);
@@ -83,26 +92,40 @@ function runConsole(api: Api, model: GridModel): void {
     () => (/[#&]token=/.test(location.hash) ? location.reload() : followLink(store)),
     listeners,
   );
-  const subscription = new Subscription(api.urls, api.session.credential, {
-    onVersion: (version) => store.receive(version),
-    onHistoryChange: () => {
-      subscription.close();
-      location.replace(location.pathname);
-    },
-    onRefusal: () =>
-      api.getJson("/v1/session").catch((error: ApiError) => {
-        if (error.status === 401 && isRunning) endSession(error.message);
-      }),
-  });
+  const subscribe = ({ api } = centres): Subscription =>
+    new Subscription(api.urls, api.session.credential, {
+      onVersion: (version) => {
+        if (isUsable(version, store.model.areaCount)) centres.recordProgress();
+        store.receive(version);
+      },
+      onHistoryChange: () => {
+        subscription.close();
+        if (api.urls.includes(location.origin)) location.replace(location.pathname);
+        else centres.onChange();
+      },
+      onRefusal: () =>
+        api.getJson("/v1/session").catch((error: ApiError) => {
+          if (error.status === 401 && isRunning) endSession(error.message);
+        }),
+    });
+  let subscription = subscribe();
+  centres.onChange = () => {
+    if (!isRunning) return;
+    subscription.close();
+    store.adoptCentre();
+    subscription = subscribe();
+    void store.alarms.follow();
+  };
   followLink(store);
   void store.alarms.follow();
 }
 
 async function start(credential?: string): Promise<void> {
   try {
-    const api = new Api(await retryWhileUnavailable("Signing in", () => openSession(credential)));
-    const document = await retryWhileUnavailable("Loading the grid", () => api.getJson<ModelDocument>("/v1/model"));
-    runConsole(api, new GridModel(document));
+    const centres = new Centres(await retryWhileUnavailable("Signing in", () => openSession(credential)));
+    if (centres.other) centreTimer = window.setInterval(() => centres.check(), CENTRE_CHECK_INTERVAL_MS);
+    const fetchModel = () => centres.api.getJson<ModelDocument>("/v1/model");
+    runConsole(centres, new GridModel(await retryWhileUnavailable("Loading the grid", fetchModel)));
   } catch (error) {
     if (!(error instanceof ApiError)) throw error;
     showSignIn(credential || error.status !== 401 ? error.message : undefined);

@@ -2,6 +2,7 @@
 
 import { AlarmFeed } from "./data/alarms";
 import type { Api } from "./data/api";
+import type { Centres } from "./data/centres";
 import type { Decoder } from "./data/decoder";
 import type { DecodeResult } from "./data/messages";
 import type { ElementRef, GridModel } from "./data/model";
@@ -100,9 +101,9 @@ export class Store {
   live?: LiveVersion;
   /** What is shown, or about to be, instead of the live grid. */
   fixedSource?: Source;
-  readonly alarms: AlarmFeed;
-  readonly models: ModelCache;
   readonly orders: OrderEditor;
+  alarms: AlarmFeed;
+  models: ModelCache;
   private loadCount = 0;
   private requestedTimeMs?: number;
   private linkedView?: { loadCount: number; liveModelHash?: string; resolve: (model: GridModel) => Partial<Store> };
@@ -117,7 +118,7 @@ export class Store {
   private overlays?: Overlays;
 
   constructor(
-    readonly api: Api,
+    readonly centres: Centres,
     /** That of `picture`. Every `ElementRef` of the store is a row of it. */
     public model: GridModel,
     private readonly decoder: Decoder,
@@ -125,9 +126,14 @@ export class Store {
     private readonly render: () => void,
     private readonly onSignOut: () => void,
   ) {
-    this.alarms = new AlarmFeed(api, render);
-    this.models = new ModelCache(api, model);
-    this.orders = new OrderEditor(api, render);
+    this.orders = new OrderEditor(this.api, render);
+    this.alarms = new AlarmFeed(this.api, render);
+    this.models = new ModelCache(this.api, model);
+  }
+
+  /** Of the present centre. An operation of several requests keeps the one with which it began. */
+  get api(): Api {
+    return this.centres.api;
   }
 
   get canOperate(): boolean {
@@ -212,6 +218,17 @@ export class Store {
     this.alarms.close();
     this.loadCount++;
     this.live = this.fixedSource = undefined;
+  }
+
+  /** Drops everything that has a version number or ID of the previous centre. Drafts and the selection stay. */
+  adoptCentre(): void {
+    this.close();
+    this.alarms = new AlarmFeed(this.api, this.render);
+    this.models = new ModelCache(this.api, this.model);
+    this.orders.api = this.api;
+    this.orders.dropJob();
+    this.requestedTimeMs = undefined;
+    this.update({ picture: undefined, pendingJob: undefined, loading: undefined, whatIfActions: [] });
   }
 
   /** Any API node can end the session. The page leaves only once one has confirmed that. */
@@ -307,11 +324,11 @@ export class Store {
 
   private async decode(source: Source): Promise<void> {
     const { encoded, mode } = source;
-    const { layer, listLength } = this;
+    const { layer, listLength, models } = this;
     const stepCount = mode.kind === "simulation" ? this.simulationStep : 0;
     this.decodedAtMs = performance.now();
     this.decoded = this.listDecodeArguments(source);
-    const model = await this.models.load(encoded.header.model_hash);
+    const model = await models.load(encoded.header.model_hash);
     if (model !== this.decoderModel) this.decoder.setGeometry((this.decoderModel = model).geometry);
     const reusableBuffer = model === this.model ? this.reusableBuffer : undefined;
     this.reusableBuffer = undefined;
@@ -328,6 +345,7 @@ export class Store {
     });
     this.mapSource = source;
     await this.drawMap(mapChanges);
+    if (models !== this.models) return; // The source is of the previous centre.
     this.reusableBuffer = model === this.model ? this.picture?.buffer : undefined;
     const state = new GridState(result.counts, result.buffer);
     const isNewMode = mode !== this.picture?.mode;

@@ -41,6 +41,10 @@ class HistoryChangedError(GridtwinError):
     """The cluster's data was erased after this client had connected, so its version numbers mean other content."""
 
 
+class CentreChangedError(GridtwinError):
+    """A client has used both centres of a pair, so it cannot tell whose version number, revision or ID it was given."""
+
+
 class UnavailableError(GridtwinError):
     """The operation cannot be served now; the caller may retry after `retry_after_s`."""
 

@@ -3,14 +3,21 @@
 import asyncio
 import contextlib
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
+from prometheus_client import generate_latest
 
 from gridtwin.client.gateway import GatewayClient
 from gridtwin.client.spool import Spool
 from gridtwin.client.spool_directories import list_segment_numbers
+from gridtwin.connectors.config import GatewayConfig, Iec104Device
+from gridtwin.connectors.metrics import ServiceCollector
+from gridtwin.connectors.point_list import parse_point_list
+from gridtwin.connectors.service import GatewayService
+from gridtwin.connectors.warmup import warm_up_kernels
 from gridtwin.errors import InvalidInputError, UnavailableError
-from gridtwin.model.times import get_system_time_us
+from gridtwin.model.times import get_monotonic_time_us, get_system_time_us
 from gridtwin.protocol.batch import create_batches
 from gridtwin.protocol.gateway import SensorTable
 from gridtwin.runtime.config import Address
@@ -22,9 +29,12 @@ from gridtwin.runtime.profile import (
     save_gateway_profiles,
     save_profile,
 )
+from gridtwin.simulator.outstation import Outstation
+from tests.connectors.test_service import set_position, wait_for_position
 from tests.ingest.harness import start_shard, wait_until
+from tests.ingest.test_clock_evidence import simulate_reboot
 from tests.ingest.test_restored_tables import get_cluster_table, write_spool
-from tests.telemetry.support import get_wire_index
+from tests.telemetry.support import CLOSED, OPEN, get_wire_index
 
 
 class Pair:
@@ -33,11 +43,13 @@ class Pair:
         self.credential, self.clients = north.get_credential("gw-a"), []
         south.issuer.change_registry(lambda registry: registry.add_credentials([self.credential]))
 
-    def create_client(self, names=("north", "south"), **options):
+    def create_profile(self, names=("north", "south")):
         partner = PartnerProfile(names[1], tuple(self.south.addresses))
-        profile = ConnectionProfile(tuple(self.north.addresses), self.credential, centre=names[0], partner=partner)
+        return ConnectionProfile(tuple(self.north.addresses), self.credential, centre=names[0], partner=partner)
+
+    def create_client(self, names=("north", "south"), **options):
         options = {"spool_directory": self.spool_directory, "may_be_paused": True, **options}
-        self.clients.append(GatewayClient.from_profile("gw-a", profile, **options))
+        self.clients.append(GatewayClient.from_profile("gw-a", self.create_profile(names), **options))
         return self.clients[-1]
 
 
@@ -97,6 +109,40 @@ async def test_a_centre_that_is_down_from_the_first_start_gets_everything_after_
         await client.drain(every_centre=True)
     assert lost.read_readings("p1").tolist() == other.read_readings("p1").tolist()
     assert lost.read_readings("p1")["quality"].tolist() == [0, 0]
+
+
+async def test_the_other_centres_clock_proves_a_backlog_across_a_reboot(pair, monkeypatch):
+    monkeypatch.setattr("gridtwin.client.gateway_clock.SAMPLE_INTERVAL_US", 100_000)
+    await stop_centre(pair.south)
+    async with pair.create_client() as client:
+        await report_values(client, [1])
+        reported_us, boot = get_monotonic_time_us(), client._clock.judges[0].boot
+        await wait_until(lambda: boot.samples[-1].requested_us > reported_us)
+    simulate_reboot(monkeypatch)
+    await start_centre(pair.south)
+    async with pair.create_client() as client:
+        await client.drain(every_centre=True)
+    assert pair.south.read_readings("p1")["quality"].tolist() == [0]
+
+
+async def test_a_field_gateway_feeds_one_centre_while_the_other_is_down_and_that_one_later(pair):
+    warm_up_kernels()
+    await stop_centre(pair.north)
+    outstation = Outstation({1: np.array([True])})
+    set_position(outstation, 1, CLOSED)
+    async with await outstation.listen(0) as server:
+        device = Iec104Device(name="rtu", host="127.0.0.1", port=server.sockets[0].getsockname()[1])
+        points = parse_point_list(b"sensor_id,gateway_id,station,address\ncb-change,gw-a,1,1\n", [device])
+        config = GatewayConfig(devices=[device], spool_directory=str(pair.spool_directory))
+        async with (service := GatewayService(config, points, {"gw-a": pair.create_profile()})).run():
+            await wait_for_position(pair.south, "cb-change", CLOSED)
+            set_position(outstation, 1, OPEN)
+            await wait_for_position(pair.south, "cb-change", OPEN)
+            metrics = generate_latest(ServiceCollector(service)).decode()
+            assert 'gridtwin_field_centre_unreachable_gateways{centre="north"} 1.0' in metrics
+            expected = set(pair.south.read_readings("cb-change").tolist())
+            await start_centre(pair.north)
+            await wait_until(lambda: expected <= set(pair.north.read_readings("cb-change").tolist()))
 
 
 async def test_a_centre_that_never_answers_delays_nothing(pair):

@@ -31,18 +31,19 @@ export function showHistory(store: Store, shownVersion: number, knownVersion = s
 
 /** Shows the version that operators saw at `timeMs`, or the grid at that time as known at a later `knownVersion`. */
 export function showTime(store: Store, timeMs: number, knownVersion = 0): void {
+  const { api } = store;
   void store.showFixed(
     "Finding the version",
     async () => {
       if (!(timeMs > 0 && timeMs < Date.UTC(10_000))) throw new Error("Enter a date and a time after 1970.");
-      const { version } = await store.api
+      const { version } = await api
         .getJson<{ version: number }>("/v1/history/version", { time: new Date(timeMs).toISOString() })
         .catch((error: Error) => {
           const problems: Record<number, string> = { 400: "is in the future", 404: "is before the first version" };
           const problem = error instanceof ApiError && problems[error.status];
           throw problem ? new Error(`${formatDateTime(timeMs)} ${problem}. The view has not changed.`) : error;
         });
-      return loadHistory(store.api, version, Math.max(version, knownVersion), timeMs);
+      return loadHistory(api, version, Math.max(version, knownVersion), timeMs);
     },
     timeMs,
   );

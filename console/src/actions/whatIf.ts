@@ -1,6 +1,6 @@
 /** Runs what-if jobs, and shows their steps. */
 
-import { ApiError } from "../data/api";
+import { type Api, ApiError } from "../data/api";
 import { fetchVersion } from "../data/history";
 import { type Action, createSimulation, getJobPath, type Job, type Simulation } from "../data/simulation";
 import type { Store } from "../store";
@@ -38,20 +38,21 @@ export function showStep(store: Store, simulation: Simulation, stepCount: number
   store.update({ simulationStep, focus: canFocus ? elements : store.focus });
 }
 
-function followJob(store: Store, start: () => Promise<Job>, stepCount: number): void {
+function followJob(store: Store, start: (api: Api) => Promise<Job>, stepCount: number): void {
+  const { api } = store;
   void store.showFixed("Running the what-if", async (isSuperseded) => {
-    let job = await retryDuringOutage(start, isSuperseded);
+    let job = await retryDuringOutage(() => start(api), isSuperseded);
     try {
       while ((job.status === "queued" || job.status === "running") && !isSuperseded()) {
         store.update({ pendingJob: job });
         await sleep();
-        job = await retryDuringOutage(() => store.api.getJson<Job>(getJobPath(job.id)), isSuperseded);
+        job = await retryDuringOutage(() => api.getJson<Job>(getJobPath(job.id)), isSuperseded);
       }
     } finally {
       if (store.pendingJob?.id === job.id) store.update({ pendingJob: undefined });
     }
     if (!job.result) throw new Error(`The what-if has no result: ${job.error ?? `it is ${job.status}`}.`);
-    const encoded = await retryDuringOutage(() => fetchVersion(store.api, job.version), isSuperseded);
+    const encoded = await retryDuringOutage(() => fetchVersion(api, job.version), isSuperseded);
     const simulation = createSimulation(await store.models.load(encoded.header.model_hash), job, job.result);
     if (!isSuperseded()) showStep(store, simulation, stepCount);
     return { encoded, mode: { kind: "simulation", simulation } };
@@ -59,11 +60,11 @@ function followJob(store: Store, start: () => Promise<Job>, stepCount: number): 
 }
 
 export function runWhatIf(store: Store, version: number, mode: Job["mode"], actions: Action[]): void {
-  followJob(store, () => store.api.sendJson("POST", "/v1/what-ifs", { version, mode, actions }), 1);
+  followJob(store, (api) => api.sendJson("POST", "/v1/what-ifs", { version, mode, actions }), 1);
 }
 
 export function showSimulation(store: Store, id: string, stepCount: number): void {
-  followJob(store, () => store.api.getJson(getJobPath(id)), stepCount);
+  followJob(store, (api) => api.getJson(getJobPath(id)), stepCount);
 }
 
 export function cancelJob(store: Store, job: Job): void {

@@ -9,6 +9,7 @@ export interface Session {
   role: "viewer" | "operator" | "administrator";
   credential: string;
   api_urls: string[];
+  pair?: { centre: string; partner: string; partner_urls: string[] };
 }
 
 export class ApiError extends Error {
@@ -55,14 +56,29 @@ export async function openSession(credential?: string): Promise<Session> {
   return parseJson(await fetchBody("/v1/session", credential ? { method: "POST", headers } : {}));
 }
 
+/** The API nodes of one centre. */
 export class Api {
-  /** The page's own origin comes first. */
-  readonly urls: string[];
-  preferredUrl = location.origin;
+  preferredUrl: string;
+  private abortion = new AbortController();
 
-  constructor(readonly session: Session) {
-    const ownUrls = [location.origin, location.origin.replace("//localhost", "//127.0.0.1")];
-    this.urls = [location.origin, ...session.api_urls.filter((url) => !ownUrls.includes(url))];
+  constructor(
+    readonly session: Session,
+    readonly urls: string[],
+    /** Undefined for a cluster without a partner. */
+    readonly centre?: string,
+  ) {
+    this.preferredUrl = urls[0];
+  }
+
+  abortRequests(): void {
+    this.abortion.abort();
+    this.abortion = new AbortController();
+  }
+
+  askEveryNode<T>(path: string, timeoutMs: number): Promise<T>[] {
+    const headers = { Authorization: `Bearer ${this.session.credential}` };
+    const init = { headers, signal: AbortSignal.timeout(timeoutMs) };
+    return this.urls.map(async (url) => parseJson<T>(await fetchBody(url + path, init)));
   }
 
   async getJson<T>(path: string, query: Query = {}): Promise<T> {
@@ -85,6 +101,7 @@ export class Api {
       body: body === undefined ? undefined : JSON.stringify(body),
       signal: controller.signal,
     };
+    this.abortion.signal.addEventListener("abort", () => controller.abort(), { signal: controller.signal });
     let hedgeTimer = 0;
     const timeoutTimer = setTimeout(() => controller.abort(), REQUEST_TIMEOUT_MS);
     return new Promise<ArrayBuffer>((resolve, reject) => {

@@ -76,7 +76,7 @@ export class OrderEditor {
   private requestCount = 0;
 
   constructor(
-    private readonly api: Api,
+    public api: Api,
     private readonly render: () => void,
   ) {}
 

@@ -136,6 +136,7 @@ export class Subscription {
   }
 
   private receive(connection: Connection, buffer: ArrayBuffer): void {
+    if (this.isClosed) return;
     const received = connection.parse(buffer);
     connection.acknowledge();
     const { history_id } = received.encoded.header;

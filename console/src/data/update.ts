@@ -17,6 +17,8 @@ export interface UpdateHeader {
   silent_gateway_count: number;
   /** Those that were stale even while a stored version was current. An API node of release 0.4.0 omits it. */
   frameless_areas?: number[];
+  /** With the latest version of a centre that has a partner. */
+  pair?: { centre: string; partner: string; overrides_may_be_outdated: boolean; is_model_outdated: boolean };
 }
 
 /** Every area of one version, indexed by area. */

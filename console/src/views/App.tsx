@@ -73,6 +73,8 @@ export function App({ store }: { store: Store }) {
   const { picture, selection, diagramSubstation, tab, model } = store;
   const Panel = PANELS[tab];
   const status = getStatus(store);
+  // The map keeps the previous centre's last frame until the first version arrives.
+  const watermark = !picture && store.centres.lastChange ? "NO DATA" : WATERMARKS[status];
   return (
     <div class="app" data-status={status}>
       <Header store={store} />
@@ -93,9 +95,9 @@ export function App({ store }: { store: Store }) {
           {picture && diagramSubstation !== undefined && (
             <Diagram store={store} picture={picture} substation={diagramSubstation} />
           )}
-          {status in WATERMARKS && (
+          {watermark && (
             <div class="watermark" aria-hidden="true">
-              {WATERMARKS[status]}
+              {watermark}
             </div>
           )}
         </div>

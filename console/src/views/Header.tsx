@@ -4,6 +4,7 @@ import { getJobPath, type Job } from "../data/simulation";
 import { STALE_AFTER_S } from "../data/update";
 import { formatClock, formatCount, formatDateTime, formatDuration } from "../format";
 import type { Store } from "../store";
+import { CentreBanners, CentreField } from "./Centres";
 import type { ViewProps } from "./common";
 import { LoadError, useLoaded } from "./loading";
 import { Search } from "./Search";
@@ -55,6 +56,7 @@ export function Header({ store }: { store: Store }) {
       <output class="status" aria-label="Status">
         {STATUS_TEXTS[status]}
       </output>
+      <CentreField store={store} />
       {picture && <Field name="Version" value={String(picture.header.version)} />}
       {picture?.mode.kind === "live" && (
         <>
@@ -213,6 +215,7 @@ export function Banners({ store }: { store: Store }) {
     <div class="banners">
       {store.picture && <ModeBanner store={store} picture={store.picture} />}
       {store.picture && <TrustBanners store={store} picture={store.picture} />}
+      <CentreBanners store={store} />
       <DraftBanners store={store} />
       {store.picture?.mode.kind === "simulation" && (
         <SimulationWarnings store={store} job={store.picture.mode.simulation.job} />

@@ -27,6 +27,7 @@ interface Override {
   expires_at: string;
   overruled_at: string | null;
   is_until_withdrawn?: boolean;
+  may_be_outdated?: boolean;
 }
 
 function useOverrides(store: Store): Loaded<Override[]> {
@@ -229,6 +230,7 @@ function OverrideCard({ override, onChange, ...view }: ViewProps & { override: O
           <strong>
             {position ? `Crew report: ${position.toUpperCase()}` : `Suppressed: ${sensor.sensor_id}`}{" "}
             <span class={effect === "applied" ? "tag manual" : "tag warning"}>{effect}</span>
+            {override.may_be_outdated && <span class="tag warning">may be outdated</span>}
           </strong>
           <span>{reason}</span>
           <small>{`by ${author} at ${formatDateTime(Date.parse(created_at))}, until ${override.is_until_withdrawn ? "withdrawn" : formatDateTime(Date.parse(expires_at))}`}</small>

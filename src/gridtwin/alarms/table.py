@@ -124,7 +124,7 @@ class AlarmTable:
                 if previous is not None:
                     shelf = {name: getattr(previous, name) for name in _NO_SHELF}
                     if previous.state == "shelved" and self._is_within_shelved_priority(previous, condition):
-                        alarm = replace(alarm, **shelf)
+                        alarm = replace(alarm, **shelf, handled_at=previous.handled_at)
                     if self._must_stay_listed(previous, condition):
                         alarms += self._plan_earlier_occurrence(previous)
                     else:
@@ -155,13 +155,13 @@ class AlarmTable:
     def plan_acknowledgement(self, command: AlarmCommand, name: str, now_us: int) -> list[Alarm]:
         time = format_time(now_us)
         return [
-            self._revise(alarm, acknowledged_by=name, acknowledged_at=time)
+            self._revise(_stamp_handling(alarm, now_us), acknowledged_by=name, acknowledged_at=time)
             for alarm in self._select_seen(command)
             if alarm.state in ("unacknowledged", "returned")
         ]
 
     def plan_shelving(self, command: ShelveCommand, name: str, now_us: int) -> list[Alarm]:
-        alarms = self._select_seen(command)
+        alarms = (_stamp_handling(alarm, now_us) for alarm in self._select_seen(command))
         if not command.duration_s:
             return [self._unshelve(alarm) for alarm in alarms if alarm.state == "shelved"]
         shelf = {
@@ -172,6 +172,16 @@ class AlarmTable:
             "shelf_command_hash": _hash_command(command, name),
         }
         return [self._revise(alarm, **shelf) for alarm in alarms]
+
+    def plan_handling(self, alarm: Alarm, source: Alarm) -> Alarm:
+        """Give `alarm` the acknowledgement and shelving of `source`, an occurrence at the other centre."""
+        fields = self._get_annunciation()
+        if source.state == "shelved":
+            fields = {name: getattr(source, name) for name in _NO_SHELF} | {"shelved_revision": self.revision + 1}
+        elif source.acknowledged_by is not None:
+            fields = dict(_NO_SHELF)
+        fields |= {name: getattr(source, name) for name in ("acknowledged_by", "acknowledged_at", "handled_at")}
+        return self._revise(alarm, **fields)
 
     def list_shelved_by_command(self, command: ShelveCommand, name: str) -> list[Alarm]:
         """Return the alarms on which an earlier request with `command` is still in force."""
@@ -225,6 +235,13 @@ class AlarmTable:
 
 _ELEMENT_FIELDS = ("element_id", "name", "area", "branch_end")
 _NO_SHELF = dict.fromkeys(("shelved_by", "shelved_until", "shelf_reason", "shelf_command_hash"))
+
+
+def _stamp_handling(alarm: Alarm, now_us: int) -> Alarm:
+    """A command outranks what its author saw, even if the other centre's clock is ahead."""
+    return replace(
+        alarm, handled_at=format_time(max(now_us, parse_time(alarm.handled_at) + 1 if alarm.handled_at else 0))
+    )
 
 
 def _rank_severity(condition: Condition) -> tuple[int, float]:

@@ -20,21 +20,40 @@ CLIENT_KEY = web.RequestKey("client", str)
 """Whose limits a request counts against: a person's once it is authenticated, and its address's before."""
 
 
+def _list_origins(profile: ConnectionProfile) -> set[str]:
+    urls = {address: profile.get_url(address) for address in profile.addresses}
+    aliases = (
+        f"{url.partition(':')[0]}://localhost:{item.port}" for item, url in urls.items() if is_loopback(item.host)
+    )
+    return {*urls.values(), *aliases}
+
+
 class AccessControl:
     def __init__(self, config: ClusterConfig, security: Security) -> None:
         self.credentials = security.credentials
         self._security = security
+        self._partner_origins: set[str] = set()
+        self.partner_urls: list[str] = []
         self.set_nodes(config)
+        self.credentials.add_revocation_listener(self._follow_partner)
+        self._follow_partner()
 
     def set_nodes(self, config: ClusterConfig) -> None:
         addresses = tuple(node.public_address for node in config.get_nodes("api"))
         profile = ConnectionProfile(addresses, "", tls=config.tls)
         self.api_urls = [profile.get_url(address) for address in addresses]
         self._announcement = msgspec.json.encode(addresses).decode()
-        self._origins = set(self.api_urls)
-        for url, address in zip(self.api_urls, addresses, strict=True):
-            if is_loopback(address.host):
-                self._origins.add(f"{url.partition(':')[0]}://localhost:{address.port}")
+        self._own_origins = _list_origins(profile)
+        self._origins = self._own_origins | self._partner_origins
+
+    def _follow_partner(self) -> None:
+        """A console that the partner centre has served changes to this one without loading again."""
+        partner = self.credentials.registry.partner
+        profile = ConnectionProfile((), "")
+        if partner is not None:
+            profile = ConnectionProfile(partner.create_profile().addresses, "", tls=partner.tls)
+        self.partner_urls, self._partner_origins = list(map(profile.get_url, profile.addresses)), _list_origins(profile)
+        self._origins = self._own_origins | self._partner_origins
 
     @property
     def cookie_name(self) -> str:
@@ -54,7 +73,7 @@ class AccessControl:
     def list_reachable_urls(self, request: web.Request) -> list[str]:
         """Return the API nodes, or none if `request` came through a proxy or NAT."""
         url = f"{request.scheme}://{request.host.lower()}"
-        is_direct = any(origin.lower() in (url, f"{url}:443") for origin in self._origins)
+        is_direct = any(origin.lower() in (url, f"{url}:443") for origin in self._own_origins)
         return self.api_urls if is_direct else []
 
     def get_credential(self, request: web.Request) -> str:
@@ -91,7 +110,7 @@ class AccessControl:
             headers[API_NODES_HEADER] = self._announcement
         headers.add(hdrs.VARY, hdrs.ORIGIN)
         if response.content_type in ("text/html", "text/javascript"):
-            peers = " ".join(f"{url} ws{url.removeprefix('http')}" for url in self.api_urls)
+            peers = " ".join(f"{url} ws{url.removeprefix('http')}" for url in (*self.api_urls, *self.partner_urls))
             headers["Content-Security-Policy"] = (
                 f"default-src 'self'; connect-src 'self' {peers}; img-src 'self' data:; "
                 "base-uri 'none'; form-action 'none'; frame-ancestors 'none'"

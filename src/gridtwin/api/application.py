@@ -19,11 +19,12 @@ from gridtwin.api import limits
 from gridtwin.api.access import CLIENT_KEY
 from gridtwin.api.cpu_shares import CPU_SHARES_KEY, CpuShares
 from gridtwin.api.limits import BODY_TIMEOUT_S, MAX_AUDITED_BODY_BYTES, MAX_BODY_BYTES
+from gridtwin.api.routes import partner
 from gridtwin.api.routing import Call, Route, RouteTable
 from gridtwin.api.services import Services
 from gridtwin.errors import GridtwinError, InvalidInputError, UnavailableError
 from gridtwin.model.times import format_time
-from gridtwin.protocol.operator import AuditRecord, ErrorDetail, ErrorResponse
+from gridtwin.protocol.operator import DEGRADED_HEADER, AuditRecord, ErrorDetail, ErrorResponse
 from gridtwin.protocol.subscription import HISTORY_ID_HEADER
 from gridtwin.runtime.http_listener import HttpListener
 from gridtwin.runtime.rate_limits import RateLimitedError, RateLimiter
@@ -172,6 +173,18 @@ def _create_handler(route: Route, services: Services, limiter: RateLimiter, list
     return handle_request
 
 
+def _create_partner_handler(
+    route: Route, services: Services, limiter: RateLimiter, listener: HttpListener
+) -> RequestHandler:
+    async def handle_request(request: web.Request) -> web.StreamResponse:
+        limiter.take_token(request[CLIENT_KEY], limits.PUBLIC)
+        services.context.security.require_partner_token(services.access.get_credential(request))
+        listener.assign_connection(request, "partner")
+        return await _execute(route, Call(request, services, None), await _read_body(route, request))
+
+    return handle_request
+
+
 def create_application(
     services: Services, listener: HttpListener, tables: Sequence[RouteTable] | None = None
 ) -> web.Application:
@@ -201,15 +214,21 @@ def create_application(
                 await asyncio.sleep(limits.REFUSAL_DELAY_S)
         return response
 
-    async def add_history_id(request: web.Request, response: web.StreamResponse) -> None:
+    async def add_centre_headers(request: web.Request, response: web.StreamResponse) -> None:
         if (manifest := services.reader.newest_manifest) is not None:
             response.headers[HISTORY_ID_HEADER] = manifest.history_id
+        if services.pairs.pairing is not None and services.is_degraded():
+            response.headers[DEGRADED_HEADER] = "true"
 
     application = web.Application(middlewares=[translate_errors], client_max_size=MAX_BODY_BYTES)
-    application.on_response_prepare.extend((services.access.add_response_headers, add_history_id))
+    application.on_response_prepare.extend((services.access.add_response_headers, add_centre_headers))
     application[CPU_SHARES_KEY] = CpuShares()
     limiter = RateLimiter()
     for table in load_route_tables() if tables is None else tables:
         for route in table.routes:
             application.router.add_route(route.method, route.path, _create_handler(route, services, limiter, listener))
+    for route in partner.routes.routes:
+        application.router.add_route(
+            route.method, route.path, _create_partner_handler(route, services, limiter, listener)
+        )
     return application

@@ -6,6 +6,7 @@ from collections.abc import Hashable, Sequence
 from gridtwin.api.currency import CurrencyMonitor
 from gridtwin.api.feed import Snapshot
 from gridtwin.api.silence import summarize_silence
+from gridtwin.centres.pairing import PairingService
 from gridtwin.protocol.subscription import (
     FORMAT_VERSION,
     MAX_UNACKNOWLEDGED_UPDATES,
@@ -18,13 +19,13 @@ from gridtwin.protocol.subscription import (
 class Subscriber:
     """Decides which version a connection gets next. It never queues one, so a slow client only skips versions."""
 
-    def __init__(self, currency: CurrencyMonitor) -> None:
+    def __init__(self, currency: CurrencyMonitor, pairs: PairingService | None = None) -> None:
         self.areas: Sequence[int] = ()
         """Empty while the subscription is paused."""
         self.generation = 0
         """Identifies the latest `subscribe`, for which the caller must read the head and call `confirm_head`."""
         self.needs_head = False
-        self._currency = currency
+        self._currency, self._pairs = currency, pairs
         self._min_version = 0
         self._history_id: str | None = None
         self._sent_version = 0
@@ -88,6 +89,8 @@ class Subscriber:
             *summarize_silence(records),
             history_id=manifest.history_id,
         )
+        if self._pairs is not None:
+            header.pair = self._pairs.describe_version(manifest)
         return [encode_header(header), *entries]
 
     def _record_request(self, request_id: int) -> None:

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
-from gridtwin.cli.client_options import ProfileOption
+from gridtwin.cli.client_options import ProfileOption, open_client
 from gridtwin.errors import InvalidInputError, NotFoundError
 from gridtwin.protocol.alarms import MAX_SHELF_DURATION_S, Alarm
 
@@ -25,14 +25,15 @@ RevisionOption = Annotated[
 
 
 def _print_alarms(
-    profile: Path, query: Callable[["OperatorClient"], Awaitable[Iterable[Alarm]]], as_json: bool = False
+    profile: Path,
+    query: Callable[["OperatorClient"], Awaitable[Iterable[Alarm]]],
+    as_json: bool = False,
+    ids: list[int] | None = None,
 ) -> None:
     import asyncio
 
-    from gridtwin.client.operator import OperatorClient
-
     async def run_query() -> Iterable[Alarm]:
-        async with OperatorClient(profile) as client:
+        async with open_client(profile, ids) as client:
             return await query(client)
 
     for alarm in asyncio.run(run_query()):
@@ -115,7 +116,7 @@ def acknowledge_alarms(ids: IdsArgument, profile: ProfileOption, revision: Revis
     async def query(client: "OperatorClient") -> list[Alarm]:
         return await client.acknowledge_alarms(await _find_alarms(client, ids, revision, hides_alarms=True))
 
-    _print_alarms(profile, query)
+    _print_alarms(profile, query, ids=ids)
 
 
 def shelve_alarms(
@@ -131,7 +132,7 @@ def shelve_alarms(
         alarms = await _find_alarms(client, ids, revision, hides_alarms=minutes > 0)
         return await client.shelve_alarms(alarms, reason=reason, duration_s=60 * minutes)
 
-    _print_alarms(profile, query)
+    _print_alarms(profile, query, ids=ids)
 
 
 def register(app: typer.Typer) -> None:

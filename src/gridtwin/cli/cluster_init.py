@@ -6,6 +6,7 @@ from typing import Annotated, Any
 
 import typer
 
+from gridtwin.cli.centres import NamesOption, read_first_centre
 from gridtwin.cli.model_options import FrequencyOption
 from gridtwin.cli.options import ConfigArgument
 from gridtwin.errors import InvalidInputError
@@ -25,6 +26,11 @@ def create_cluster(
     areas: Annotated[int | None, typer.Option(min=1, show_default="fits the grid")] = None,
     frequency_hz: FrequencyOption = None,
     scenario: Annotated[Path | None, typer.Option(help="Take the grid and the node counts from a scenario.")] = None,
+    pair_with: Annotated[
+        Path | None,
+        typer.Option(help="Create the second centre for this running cluster, with its model and credentials."),
+    ] = None,
+    centre_names: NamesOption = None,
     seed: Annotated[int, typer.Option(min=0, help="The scenario's seed.")] = 1,
     hosts: Annotated[str, typer.Option(help="Comma-separated HOST or HOST@FAILURE_DOMAIN. Default: loopback.")] = "",
     hosts_file: Annotated[Path | None, typer.Option(help="A file with one such host per line.")] = None,
@@ -54,12 +60,17 @@ def create_cluster(
     from gridtwin.cluster.bootstrap import describe_first_start
     from gridtwin.cluster.initialization import get_profile_path, initialize_cluster, require_empty_directory
     from gridtwin.cluster.layout import choose_layout, choose_multi_host_layout
+    from gridtwin.cluster.pairing import adopt_first_centre, choose_names
     from gridtwin.cluster.placement import read_hosts_file, split_hosts
     from gridtwin.runtime.config_file import load_config
     from gridtwin.runtime.process import get_core_count
 
-    if (model is None) == (scenario is None) or (scenario and (sensors or areas)):
-        raise InvalidInputError("give either --model, with optional --sensors and --areas, or --scenario")
+    if sum(map(bool, (model, scenario, pair_with))) != 1 or (not model and (sensors or areas)):
+        raise InvalidInputError(
+            "give either --model, with optional --sensors and --areas, or --scenario, or --pair-with"
+        )
+    if centre_names and not pair_with:
+        raise InvalidInputError("--centre-names needs --pair-with")
     require_empty_directory(directory)
     host_list = split_hosts(hosts)
     if hosts_file:
@@ -76,9 +87,14 @@ def create_cluster(
     else:
         from gridtwin.model.importers.system import import_system
 
-        assert model is not None
         notes: list[str] = []
-        system = import_system(model, sensors, areas, frequency_hz, notes)
+        if pair_with:
+            names, first = choose_names(centre_names, pair_with, directory), load_config(pair_with)
+            system, registry = read_first_centre(pair_with)
+            settings = {"tls": first.tls, "ingest": first.ingest, "estimation": first.estimation}
+        else:
+            assert model is not None
+            system = import_system(model, sensors, areas, frequency_hz, notes)
         for note in notes:
             typer.echo(note, err=True)
         bus_count = len(system.grid.buses)
@@ -104,6 +120,8 @@ def create_cluster(
         data_directory = f"../gridtwin-data-{secrets.token_hex(4)}" if len(host_list) > 1 else "data"
     settings |= {"data_directory": data_directory} | ({"tls": "always"} if tls else {})
     config_path = initialize_cluster(directory, system, layout, hosts=host_list, base_port=base_port, **settings)
+    if pair_with:
+        adopt_first_centre(config_path, pair_with, registry, names)
     nodes = load_config(config_path).nodes
     typer.echo(
         f"Created {config_path}: {len(nodes)} nodes on {len({node.host for node in nodes})} host(s), "
@@ -111,6 +129,8 @@ def create_cluster(
         f"Connection profiles: {get_profile_path(config_path, 'viewer').parent}\n"
         f"{describe_first_start(config_path)}"
     )
+    if pair_with:
+        typer.echo(f"Once it runs: gridtwin centre pair {pair_with} {directory}")
 
 
 def create_certificates(config_path: ConfigArgument) -> None:

@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from gridtwin.cli.client_options import AreasOption, ProfileOption, parse_areas
+from gridtwin.cli.client_options import AreasOption, ProfileOption, open_client, parse_areas
 from gridtwin.cli.options import EXPORT_HELP
 
 
@@ -18,14 +18,13 @@ def export_version(
     """Write a version, with its labels, to JSON, CSV, Parquet, Arrow or MATPOWER."""
     import asyncio
 
-    from gridtwin.client.operator import OperatorClient
     from gridtwin.model.export import get_file_format
     from gridtwin.model.files import write_file
 
     file_format, area_list = get_file_format(output), parse_areas(areas)
 
     async def download_version() -> None:
-        async with OperatorClient(profile) as client:
+        async with open_client(profile, version) as client:
             status = await client.get_status(area_list) if version is None else None
             selected = status or await client.get_version(version or 0)
             write_file(output, [await client.export_state(file_format, area_list, version=selected.version)])
@@ -36,6 +35,10 @@ def export_version(
             typer.echo(f"warning: areas {status.stale_areas} are stale in this version", err=True)
         if status is not None and status.silent_areas:
             typer.echo(f"warning: areas {status.silent_areas} lack telemetry in this version", err=True)
+        if status is not None and status.pair and status.pair.overrides_may_be_outdated:
+            typer.echo(
+                f"warning: crew reports may be outdated; centre {status.pair.partner} has not confirmed them", err=True
+            )
 
     asyncio.run(download_version())
 

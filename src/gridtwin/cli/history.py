@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 import msgspec
 import typer
 
-from gridtwin.cli.client_options import AreasOption, ProfileOption, parse_areas
+from gridtwin.cli.client_options import AreasOption, ProfileOption, open_client, parse_areas
 from gridtwin.cli.options import EXPORT_HELP
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.times import format_time, parse_time
@@ -62,10 +62,8 @@ def _run_query(
     """`elements` are resolved in the model of `time` as known at `known_at`, whose IDs the query takes."""
     import asyncio
 
-    from gridtwin.client.operator import OperatorClient
-
     async def run_with_client() -> Result:
-        async with OperatorClient(profile) as client:
+        async with open_client(profile, known_at) as client:
             now_us = parse_time((await client.get_typed("/v1/time", {}, ClusterTime)).time)
             client.timeout_s = QUERY_TIMEOUT_S
             time_us = _Session(client, now_us, {}).parse_optional_time(time, "--time or --end")
@@ -102,7 +100,7 @@ def write_past_state(
         write_file(output, [await session.client.export_past_state(time_us, version, area_list, file_format)])
         typer.echo(f"Wrote the state as of {format_time(time_us)}, as known at version {version}, to {output}")
 
-    _run_query(profile, download_state)
+    _run_query(profile, download_state, known_at=known_at)
 
 
 def show_version(profile: ProfileOption, time: TimeOption, as_json: JsonOption = False) -> None:
@@ -127,6 +125,7 @@ def show_changes(
         lambda session: session.client.list_changes(
             session.parse_time(time, "--time"), from_version, to_version, area_list, limit=limit
         ),
+        known_at=from_version,
     )
     _print_answer(report, _format_changes(report), as_json)
 

@@ -12,6 +12,7 @@ from gridtwin.runtime.process import configure_environment
 COMMAND_MODULES = (
     "demo",
     "cluster",
+    "centres",
     "node",
     "gateway",
     "credentials",

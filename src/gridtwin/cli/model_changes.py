@@ -33,9 +33,11 @@ def apply_model(
     from gridtwin.log.administration import fetch_memberships
     from gridtwin.model.catalog import PointCatalog
     from gridtwin.model.importers.system import read_cluster_model
+    from gridtwin.model.times import get_system_time_us
     from gridtwin.rollout.apply import ModelRollout
     from gridtwin.rollout.difference import compare_models, format_differences
     from gridtwin.rollout.overrides import OverrideGuard
+    from gridtwin.rollout.stamps import announce_change
     from gridtwin.rollout.successor import build_successor
     from gridtwin.runtime.config_file import load_config
     from gridtwin.runtime.status import require_one_release
@@ -73,8 +75,11 @@ def apply_model(
         if added_ids:
             await upgrade_if_needed(cluster)
         memberships = await rollout.retry_request(lambda: fetch_memberships(cluster.store, config))
+        await rollout.retry_request(lambda: announce_change(context, system.content_hash, get_system_time_us()))
         activation = await rollout.apply_model(base, system, overrides)
         typer.echo(f"Model {system.content_hash} is active from version {activation.first_version}")
+        if (partner := cluster.security.credentials.registry.partner) is not None:
+            typer.echo(f"Centre {partner.name} copies it by itself; `gridtwin centre status` shows when it has")
         if added_ids:
             await rollout.retry_request(_prepare_gateway_profiles(config_path, cluster, added_ids, system, memberships))
 

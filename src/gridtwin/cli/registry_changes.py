@@ -10,9 +10,12 @@ from gridtwin.backup.registry_copies import copy_to_backup, copy_to_key_director
 from gridtwin.cli.connections import Connections, create_context
 from gridtwin.cluster.control import fetch_statuses
 from gridtwin.cluster.credential_upgrade import require_node_certificates, upgrade_credentials
+from gridtwin.cluster.pairing import wait_for_partner
 from gridtwin.cluster.registry_editor import RegistryEditor
 from gridtwin.runtime.authority import Authority
 from gridtwin.runtime.registry import Registry, SignedRegistry
+
+PARTNER_TIMEOUT_S = 5.0
 
 
 def report_warning(message: str) -> None:
@@ -58,4 +61,14 @@ async def publish_registry(cluster: Connections, signed: SignedRegistry, exclude
             report_warning(
                 f"warning: these nodes have not confirmed the change: {', '.join(names)}. One that is running accepts "
                 "the earlier credentials until it reaches the metadata store or another node"
+            )
+        if (partner := signed.registry.partner) is not None and not await wait_for_partner(
+            cluster.config,
+            cluster.peers,
+            lambda status: status.confirmed_registry >= signed.registry.order,
+            PARTNER_TIMEOUT_S,
+        ):
+            report_warning(
+                f"warning: centre {partner.name} has not confirmed the change, and copies it once it can. If it is "
+                "running but cut off, it accepts the earlier credentials until then; repeat a revocation there"
             )

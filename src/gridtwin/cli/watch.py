@@ -4,7 +4,7 @@ from typing import Annotated
 
 import typer
 
-from gridtwin.cli.client_options import AreasOption, ProfileOption, parse_areas
+from gridtwin.cli.client_options import AreasOption, ProfileOption, get_requested_centre, parse_areas
 
 
 def watch_versions(
@@ -21,7 +21,7 @@ def watch_versions(
     from gridtwin.client.operator_watch import watch_grid
 
     with contextlib.suppress(KeyboardInterrupt):
-        asyncio.run(watch_grid(profile, parse_areas(areas), as_json, interval, duration))
+        asyncio.run(watch_grid(profile, parse_areas(areas), as_json, interval, duration, get_requested_centre()))
 
 
 def register(app: typer.Typer) -> None:

@@ -7,7 +7,7 @@ from typing import Annotated, Any, TypeVar
 import msgspec
 import typer
 
-from gridtwin.cli.client_options import ProfileOption
+from gridtwin.cli.client_options import ProfileOption, open_client
 from gridtwin.protocol.names import find_element_id
 from gridtwin.protocol.operator import GridModel
 from gridtwin.protocol.what_if import (
@@ -42,8 +42,6 @@ def run_what_if(
     """Simulate what fails next, and who loses power, after the given actions."""
     import asyncio
 
-    from gridtwin.client.operator import OperatorClient
-
     texts = {
         "open_breaker": open_breaker,
         "close_breaker": close_breaker,
@@ -53,7 +51,7 @@ def run_what_if(
     }
 
     async def run_job() -> WhatIfJob:
-        async with OperatorClient(profile) as client:
+        async with open_client(profile, version) as client:
             info = await client.get_version((await client.get_status([0])).version if version is None else version)
             model = await client.get_model(info.model_hash)
             actions = [_create_action(model, name, text) for name, items in texts.items() for text in items or ()]
@@ -75,10 +73,8 @@ def show_what_if(job_id: str, profile: ProfileOption, as_json: JsonOption = Fals
     """Wait for a job, and print its result."""
     import asyncio
 
-    from gridtwin.client.operator import OperatorClient
-
     async def get_job() -> WhatIfJob:
-        async with OperatorClient(profile) as client:
+        async with open_client(profile, job_id) as client:
             return await client.wait_for_what_if(await client.get_what_if(job_id))
 
     _print_job(asyncio.run(get_job()), as_json, "done")
@@ -88,10 +84,8 @@ def cancel_what_if(job_id: str, profile: ProfileOption) -> None:
     """Cancel a queued or running job."""
     import asyncio
 
-    from gridtwin.client.operator import OperatorClient
-
     async def cancel_job() -> WhatIfJob:
-        async with OperatorClient(profile) as client:
+        async with open_client(profile, job_id) as client:
             return await client.cancel_what_if(job_id)
 
     _print_job(asyncio.run(cancel_job()), False, "cancelled")

@@ -330,7 +330,6 @@ class GatewayClient:
                 self._is_collecting = False
         if time.monotonic() >= self._sensors.next_save_s:
             self._sensors.save_table(self._buffer)
-        needs_heartbeat = self._delivery.can_send(time.monotonic())
         if self._buffer is not None:
             # A flagged repetition would only hide a good position at its event time.
             if not self._delivery.is_clock_wrong:
@@ -339,13 +338,17 @@ class GatewayClient:
                 self._buffer.release_repetitions(self._buffer.take_new_repetitions())
             else:
                 self._repetition_file.save_repetitions(self._buffer)
-            has_capacity = self._delivery.make_room(self._max_buffered_bytes)
-            needs_heartbeat |= has_capacity and now_us - self._claims.reported_until_us >= OFFLINE_HEARTBEAT_INTERVAL_US
-        self._claims.submit_readings(self._buffer, self._clock.get_state(), needs_heartbeat)
+        self._claims.submit_readings(self._buffer, self._clock.get_state(), self._needs_heartbeat)
         if self._wrong_judges and not all(judge.is_wrong for judge in self._wrong_judges):
             self._open_gap(max(self._claims.reported_until_us, now_us))  # The clock was corrected without a step.
             self._announce_gap()
         self._wrong_judges = [judge for judge in self._clock.judges if judge.is_wrong]
+
+    def _needs_heartbeat(self) -> bool:
+        if self._delivery.can_send(time.monotonic()):
+            return True
+        is_due = self._clock.time_us - self._claims.reported_until_us >= OFFLINE_HEARTBEAT_INTERVAL_US
+        return is_due and self._buffer is not None and self._delivery.make_room(self._max_buffered_bytes)
 
     def submit_encoded(self, body: Body, base_time_us: int, reported_until_us: int, token: Any = None) -> None:
         """Send rows of READING_DTYPE, which contain every on-change report since the last `reported_until_us`.
@@ -412,7 +415,7 @@ class GatewayClient:
             if self._buffer is not None and len(self._buffer):
                 self.flush()
         except BaseException:  # For example, `clock` has raised it. The buffered readings have their times already.
-            self._claims.submit_readings(self._buffer, self._clock.get_state(), False)
+            self._claims.submit_readings(self._buffer, self._clock.get_state(), lambda: False)
             raise
         finally:
             self._is_closed = True
@@ -456,7 +459,7 @@ class GatewayClient:
             self._delivery.renew_links()
         if buffer is not None and not self._is_closed:
             is_unclaimed = self._flush_interval_s is not None and previous_us > self._claims.reported_until_us
-            self._claims.submit_readings(self._buffer, clock.state_before_change, is_unclaimed)
+            self._claims.submit_readings(self._buffer, clock.state_before_change, lambda: is_unclaimed)
             buffer.suspend_repetitions(clock.time_us)
         self._open_gap(clock.time_us)
         logger.warning("gateway_interrupted", gateway_id=self.gateway_id, cause=change.name, step_us=clock.step_us)

@@ -1,5 +1,6 @@
 """Gives a gateway's batches their reported intervals, each starting where the previous one ended, and submits them."""
 
+from collections.abc import Callable
 from typing import Any
 
 from gridtwin.client.gateway_clock import ClockState, GatewayClock
@@ -45,16 +46,19 @@ class ClaimChain:
         parts = [Batch(view[start : start + MAX_BODY_SIZE], base_time_us, token=token) for start in starts]
         self._submit_parts(parts, reported_until_us, state)
 
-    def submit_readings(self, buffer: ReadingBuffer | None, state: ClockState, needs_heartbeat: bool) -> None:
+    def submit_readings(
+        self, buffer: ReadingBuffer | None, state: ClockState, needs_heartbeat: Callable[[], bool]
+    ) -> None:
         """Submit the buffer's readings, and claim the time up to that of `state`."""
         now_us, flush = state.time_us, Flush([], [], [])
         if buffer is not None:
             flush = buffer.take_batches(now_us, self.reported_until_us or now_us, state.epoch_start_us)
+        has_claim = flush.invalidations or flush.claimed or needs_heartbeat()
         for batch in flush.unclaimed:
             is_live = -MAX_CLOCK_LEAD_US <= now_us - batch.base_time_us <= MAX_READING_AGE_US
             submit = self._delivery.submit_live if is_live else self._delivery.submit_replay
             submit(batch, self._clock.create_stamp(batch, state))
-        if flush.invalidations or flush.claimed or needs_heartbeat:
+        if has_claim:
             parts = [*flush.invalidations, *(flush.claimed or [Batch(b"", now_us)])]
             self._submit_parts(parts, now_us, state, len(flush.invalidations), flush.newest_time_us)
 

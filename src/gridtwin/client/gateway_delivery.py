@@ -160,6 +160,10 @@ class Delivery:
         self.live.requeue_undecided()
         self.live.send_queued(time.monotonic())
         self._save_samples()
+        # Two clocks that agree prove the partner's backlog, which a reboot would otherwise leave flagged.
+        if (partner := self.partner) is not None and not partner.is_reachable and not self.judge.is_wrong:
+            partner.judge.record_cluster_time(time_us, requested_at_us)
+            partner._save_samples()
 
     def record_dispute(self) -> None:
         self.judge.record_dispute()

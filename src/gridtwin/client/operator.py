@@ -8,6 +8,7 @@ import msgspec
 from gridtwin.client.operator_alarms import AlarmClient
 from gridtwin.client.operator_contingencies import ContingencyClient
 from gridtwin.client.operator_history import HistoryClient
+from gridtwin.client.operator_pair_subscription import PairSubscription
 from gridtwin.client.operator_staleness import ExportedState, expire_breakers
 from gridtwin.client.operator_subscription import Subscription
 from gridtwin.client.operator_switching import SwitchingClient
@@ -21,7 +22,7 @@ from gridtwin.protocol.subscription import decode_update
 
 
 class OperatorClient(AlarmClient, ContingencyClient, HistoryClient, SwitchingClient, TelemetryClient, WhatIfClient):
-    """Reads versions from whichever API node answers, and never returns a lower one as the latest.
+    """Reads versions from whichever API node answers, and never returns a lower one of a centre as the latest.
 
     async with OperatorClient("clients/viewer.toml") as client, client.subscribe(areas=[0, 1]) as updates:
         async for update in updates:
@@ -30,7 +31,7 @@ class OperatorClient(AlarmClient, ContingencyClient, HistoryClient, SwitchingCli
 
     def subscribe(self, areas: Sequence[int] | None = None) -> Subscription:
         """Follow `areas`, by default the whole grid."""
-        return Subscription(self, areas)
+        return (PairSubscription if self.has_two_centres else Subscription)(self, areas)
 
     _model: wire.GridModel | None = None
 
@@ -68,7 +69,9 @@ class OperatorClient(AlarmClient, ContingencyClient, HistoryClient, SwitchingCli
         header, keyframes, deltas = decode_update(response.body)
         self._record_version(header.version)
         claim = CurrencyClaim.from_header(header, requested_at_s)
-        return Update.from_response(header, claim, keyframes, deltas, self.fetched_model_hashes)
+        update = Update.from_response(header, claim, keyframes, deltas, self.fetched_model_hashes)
+        update.centre = self.centre or update.centre
+        return update
 
     async def get_state(self, areas: Sequence[int] | None = None, *, version: int | None = None) -> dict[str, Any]:
         """Return the latest or a stored version as the API's JSON.
@@ -131,5 +134,6 @@ class OperatorClient(AlarmClient, ContingencyClient, HistoryClient, SwitchingCli
         )
 
     def _record_version(self, version: int) -> None:
-        self.highest_version = max(self.highest_version, version)
-        self.highest_requested_version = max(self.highest_requested_version, version)
+        client = self.get_centre_client()
+        self.highest_version = client.highest_version = max(client.highest_version, version)
+        client.highest_requested_version = max(client.highest_requested_version, version)

@@ -5,7 +5,7 @@ from urllib.parse import quote
 
 import msgspec
 
-from gridtwin.client.operator_transport import OperatorTransport
+from gridtwin.client.operator_centres import CentreRouter
 from gridtwin.protocol.contingencies import (
     MAX_PAGE_ROW_COUNT,
     ContingencyRequest,
@@ -17,7 +17,7 @@ from gridtwin.protocol.contingencies import (
 WAIT_S = 2.0
 
 
-class ContingencyClient(OperatorTransport):
+class ContingencyClient(CentreRouter):
     async def get_contingencies(self, *, offset: int = 0, limit: int = 100) -> ContingencyStatus:
         """Return the continuous analysis: its last finished run and the one in progress, the worst rows first."""
         return await self.get_typed("/v1/contingencies", {"offset": offset, "limit": limit}, ContingencyStatus)
@@ -27,7 +27,7 @@ class ContingencyClient(OperatorTransport):
     ) -> ContingencyRun:
         """Start N-1 of `outages`, by default all, on `version`, by default the latest. Requires the operator role."""
         request = ContingencyRequest(version, None if outages is None else list(outages))
-        response = await self.request("POST", "/v1/contingency-runs", body=request)
+        response = await (await self._select_client(version)).request("POST", "/v1/contingency-runs", body=request)
         return msgspec.json.decode(response.body, type=ContingencyRun)
 
     async def get_contingency_run(
@@ -40,10 +40,11 @@ class ContingencyClient(OperatorTransport):
         self, outages: Sequence[OutageId] | None = None, *, version: int | None = None
     ) -> ContingencyRun:
         """Submit a run, and return it with all its rows once it is done."""
-        run = await self.submit_contingency_run(outages, version=version)
+        client = await self._select_client(version)
+        run = await client.submit_contingency_run(outages, version=version)
         run_id, rows = str(run.id), run.contingencies if run.status == "done" else []
         while run.status != "done" or len(rows) < run.finished_count:
             limit, wait_s = MAX_PAGE_ROW_COUNT * (run.status == "done"), min(WAIT_S, self.timeout_s / 4)
-            run = await self.get_contingency_run(run_id, offset=len(rows), limit=limit, wait_s=wait_s)
+            run = await client.get_contingency_run(run_id, offset=len(rows), limit=limit, wait_s=wait_s)
             rows += run.contingencies if run.status == "done" else []
         return msgspec.structs.replace(run, contingencies=rows)

@@ -3,7 +3,8 @@
 import math
 from collections.abc import Sequence
 
-from gridtwin.client.operator_transport import OperatorTransport, Parameters
+from gridtwin.client.operator_centres import CentreRouter
+from gridtwin.client.operator_transport import Parameters
 from gridtwin.client.operator_update import CurrencyClaim, Update, read_monotonic_clock_s
 from gridtwin.model.times import format_optional_time, format_time
 from gridtwin.protocol.history import BreakerEventReport, ChangeReport, Provenance, Series
@@ -13,7 +14,7 @@ from gridtwin.protocol.subscription import STALE_AFTER_S, decode_update
 _EXPIRED_AGE_S = math.nextafter(STALE_AFTER_S, math.inf)
 
 
-class HistoryClient(OperatorTransport):
+class HistoryClient(CentreRouter):
     async def find_version_at(self, time_us: int) -> VersionInfo:
         """Return the version that operators saw at `time_us`."""
         return await self.get_typed("/v1/history/version", {"time": format_time(time_us)}, VersionInfo)
@@ -33,7 +34,9 @@ class HistoryClient(OperatorTransport):
         response = await self.request("GET", "/v1/history/encoded-state", parameters)
         header, keyframes, deltas = decode_update(response.body)
         claim = CurrencyClaim(read_monotonic_clock_s(), _EXPIRED_AGE_S)
-        return Update.from_response(header, claim, keyframes, deltas, self.fetched_model_hashes)
+        update = Update.from_response(header, claim, keyframes, deltas, self.fetched_model_hashes)
+        update.centre = self.centre
+        return update
 
     async def list_changes(
         self,

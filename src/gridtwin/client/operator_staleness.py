@@ -3,8 +3,10 @@
 from collections.abc import Mapping
 from typing import Any, Self
 
+import msgspec
+
 from gridtwin.model.sensors import MAX_READING_AGE_US
-from gridtwin.protocol.operator import VersionReport
+from gridtwin.protocol.operator import PAIR_HEADER, PairStatus, VersionReport
 
 
 def expire_breakers(breakers: list[dict[str, Any]], age_s: float) -> None:
@@ -38,5 +40,6 @@ class ExportedState(bytes):
             telemetry_lost=headers.get("Gridtwin-Telemetry-Lost") == "true",
             silent_areas=parse_areas("Gridtwin-Silent-Areas"),
             area_count=int(headers.get("Gridtwin-Area-Count", 0)),
+            pair=msgspec.json.decode(headers[PAIR_HEADER], type=PairStatus) if PAIR_HEADER in headers else None,
         )
         return state

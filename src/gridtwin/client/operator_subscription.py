@@ -5,7 +5,7 @@ import contextlib
 import math
 import random
 from collections import OrderedDict
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from types import TracebackType
 from typing import Self
 
@@ -131,7 +131,13 @@ class Subscription:
     credential is revoked or no node accepts it, the request is refused, or the cluster's data was erased.
     """
 
-    def __init__(self, transport: OperatorTransport, areas: Sequence[int] | None) -> None:
+    def __init__(
+        self,
+        transport: OperatorTransport,
+        areas: Sequence[int] | None,
+        on_update: Callable[[Update], None] | None = None,
+    ) -> None:
+        self._on_update = on_update
         self.latest: Update | None = None
         """The newest update received."""
         self._transport = transport
@@ -155,7 +161,7 @@ class Subscription:
     async def __aenter__(self) -> Self:
         self._progress_at_s = read_monotonic_clock_s()
         self._extend_at_s = self._progress_at_s + BALANCED_TIMEOUT_S
-        self._tasks = [asyncio.create_task(self._watch_progress())]
+        self._tasks = [self._create_main_task()]
         self._tasks[0].add_done_callback(self._record_failure)
         self._connect_to_new_nodes()
         return self
@@ -171,8 +177,7 @@ class Subscription:
         return self
 
     async def __anext__(self) -> Update:
-        if not self._tasks:
-            raise GridtwinError("the subscription is not started; use it in an `async with` statement")
+        self._require_started()
         transport = self._transport
         # A faster subscription raises `highest_version` while this one waits, and would always stay ahead.
         min_version = max(self._yielded_version + 1, transport.highest_version)
@@ -193,6 +198,13 @@ class Subscription:
         """Raise the error that ended the subscription, for a consumer that polls `latest` instead of iterating."""
         if self._error is not None:
             raise self._error
+
+    def _create_main_task(self) -> asyncio.Task[None]:
+        return asyncio.create_task(self._watch_progress())
+
+    def _require_started(self) -> None:
+        if not self._tasks:
+            raise GridtwinError("the subscription is not started; use it in an `async with` statement")
 
     def _connect_to_new_nodes(self) -> None:
         urls, now_s = self._transport.urls, read_monotonic_clock_s()
@@ -315,6 +327,8 @@ class Subscription:
             self._transport.check_history_id(connection.history_id)
             if self._is_improvement(connection, update):
                 self.latest = update
+                if self._on_update is not None:
+                    self._on_update(update)
                 self._has_news.set()
                 if connection.is_active:
                     is_lagging = update.get_age_s() >= LAGGING_AGE_S or bool(update.claim.stale_areas)

@@ -5,16 +5,16 @@ from urllib.parse import quote
 
 import msgspec
 
-from gridtwin.client.operator_transport import OperatorTransport
+from gridtwin.client.operator_centres import CentreRouter
 from gridtwin.protocol.switching import OrderJob, OrderStep, SwitchingOrder
 
 WAIT_S = 2.0
 
 
-class SwitchingClient(OperatorTransport):
+class SwitchingClient(CentreRouter):
     async def submit_switching_order(self, order: SwitchingOrder) -> OrderJob:
         """Start the check of an order. Nothing is switched. Requires the operator role."""
-        response = await self.request("POST", "/v1/switching-orders", body=order)
+        response = await (await self._select_client(order.version)).request("POST", "/v1/switching-orders", body=order)
         return msgspec.json.decode(response.body, type=OrderJob)
 
     async def get_switching_order(self, job_id: str, *, wait_s: float = 0.0) -> OrderJob:
@@ -27,9 +27,10 @@ class SwitchingClient(OperatorTransport):
         self, steps: Sequence[OrderStep], *, version: int | None = None, title: str = "", max_angle_deg: float = 30.0
     ) -> OrderJob:
         """Submit an order on `version`, by default the latest, and return its job once that has ended."""
-        job = await self.submit_switching_order(SwitchingOrder(list(steps), version, title, max_angle_deg))
+        client = await self._select_client(version)
+        job = await client.submit_switching_order(SwitchingOrder(list(steps), version, title, max_angle_deg))
         while job.status in ("queued", "running"):
-            job = await self.get_switching_order(job.id, wait_s=min(WAIT_S, self.timeout_s / 2))
+            job = await client.get_switching_order(job.id, wait_s=min(WAIT_S, self.timeout_s / 2))
         return job
 
 

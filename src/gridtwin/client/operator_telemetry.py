@@ -8,7 +8,8 @@ import msgspec
 import numpy as np
 
 from gridtwin.arrays import RecordArray
-from gridtwin.client.operator_transport import OperatorTransport, Parameters
+from gridtwin.client.operator_centres import CentreRouter
+from gridtwin.client.operator_transport import Parameters
 from gridtwin.client.operator_update import CurrencyClaim, read_monotonic_clock_s
 from gridtwin.model.times import format_time
 from gridtwin.protocol import operator as wire
@@ -20,7 +21,7 @@ def _load_array(data: bytes) -> RecordArray:
     return array
 
 
-class TelemetryClient(OperatorTransport):
+class TelemetryClient(CentreRouter):
     async def iterate_readings(
         self, start_us: int, end_us: int, *, gateway_id: str | None = None, sensor_id: str | None = None
     ) -> AsyncIterator[RecordArray]:
@@ -37,9 +38,10 @@ class TelemetryClient(OperatorTransport):
             "limit": MAX_PAGE_READING_COUNT,
             "format": "npy",
         }
-        after = None
+        client, after = self, None
         while True:
-            response = await self.request("GET", "/v1/readings", {**parameters, "after": after})
+            response = await client.request("GET", "/v1/readings", {**parameters, "after": after})
+            client = client.get_centre_client()
             yield _load_array(response.body)
             if (after := response.headers.get("Gridtwin-Next-After")) is None:
                 return

@@ -12,6 +12,7 @@ from gridtwin.errors import GridtwinError, NotFoundError
 from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.state import Label, Reason, State, ValueFlag
+from gridtwin.protocol.operator import PairStatus
 from gridtwin.protocol.subscription import STALE_AFTER_S, UpdateHeader, is_telemetry_lost
 from gridtwin.versions import codec
 
@@ -34,11 +35,13 @@ class CurrencyClaim:
     silent_areas: frozenset[int] = frozenset()
     """The areas in which most gateways are silent, or no voltage is known."""
     silent_gateway_count: int = 0
+    pair: PairStatus | None = None
 
     @classmethod
     def from_header(cls, header: UpdateHeader, requested_at_s: float) -> "CurrencyClaim":
         stale_areas, silent_areas = frozenset(header.stale_areas), frozenset(header.silent_areas)
-        return cls(requested_at_s, header.age_us / 1e6, stale_areas, silent_areas, header.silent_gateway_count)
+        age_s, pair = header.age_us / 1e6, header.pair or None
+        return cls(requested_at_s, age_s, stale_areas, silent_areas, header.silent_gateway_count, pair)
 
     def get_age_s(self) -> float:
         """Return an upper bound on how far the version's as-of time is behind the newest acknowledged reading."""
@@ -80,6 +83,10 @@ class Update:
         """Its rows are those of `OperatorClient.get_model(model_hash)`."""
         self._fetched_hashes = fetched_hashes
         self.version = version
+        self.centre = claim.pair.centre if claim.pair else ""
+        """The centre whose number `version` is; empty for a cluster without a partner."""
+        self.is_centre_change = False
+        """Whether the previous update of this subscription came from the other centre."""
         self.as_of_us = as_of_us
         self.claim = claim
         self.areas = list(deltas)
@@ -127,6 +134,11 @@ class Update:
         breakers["reason"][is_expired] = Reason.NO_EVIDENCE
         breakers["position"][is_expired] = 0
         return breakers
+
+    @property
+    def overrides_may_be_outdated(self) -> bool:
+        """Whether a crew report or suppression may have been entered or withdrawn at the other centre. Show this."""
+        return self.claim.pair is not None and self.claim.pair.overrides_may_be_outdated
 
     def get_age_s(self) -> float:
         return self.claim.get_age_s()

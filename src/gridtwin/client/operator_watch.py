@@ -21,7 +21,7 @@ from gridtwin.model.sensors import Position
 from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS, Label, Reason, concatenate_states
 from gridtwin.model.system import list_area_rows
 from gridtwin.model.times import format_time
-from gridtwin.protocol.operator import GridModel
+from gridtwin.protocol.operator import GridModel, PairStatus
 from gridtwin.protocol.subscription import STALE_AFTER_S
 
 EXTREME_COUNT = 5
@@ -52,6 +52,7 @@ class Summary(msgspec.Struct):
     rejected_sensor_count: int
     highest_loading_percent: list[Extreme]
     lowest_voltage_pu: list[Extreme]
+    pair: PairStatus | msgspec.UnsetType = msgspec.UNSET
 
 
 def _count_labels(table: RecordArray) -> dict[str, int]:
@@ -106,6 +107,7 @@ def summarize_update(update: Update, model: GridModel) -> Summary:
         _find_extremes(
             voltages, np.where(is_dead, np.nan, voltages["value"]), bus_rows, model.buses.id, model.buses.name
         ),
+        update.claim.pair or msgspec.UNSET,
     )
 
 
@@ -113,6 +115,8 @@ def _format_headline(summary: Summary | None) -> Text:
     if summary is None:
         return Text("STALE  no version has been received yet", style="bold white on red")
     details = f"  version {summary.version}  as of {summary.as_of}  age {summary.age_s:.1f} s"
+    if pair := summary.pair:
+        details = f"  centre {pair.centre}{details}"
     if summary.stale:
         return Text("STALE" + details, style="bold white on red")
     if summary.telemetry_lost:
@@ -123,6 +127,10 @@ def _format_headline(summary: Summary | None) -> Text:
         if areas:
             listed_areas = ",".join(map(str, areas[:MAX_LISTED_AREAS])) + ",..." * (len(areas) > MAX_LISTED_AREAS)
             headline.append(f"  {title} AREAS {listed_areas}", style="bold white on red")
+    if pair and pair.overrides_may_be_outdated:
+        headline.append("  CREW REPORTS MAY BE OUTDATED", style="bold white on red")
+    if pair and pair.is_model_outdated:
+        headline.append("  MODEL OUTDATED", style="bold white on red")
     if summary.silent_gateway_count:
         headline.append(f"  silent gateways: {summary.silent_gateway_count}", style="bold red")
     return headline
@@ -174,9 +182,15 @@ def _open_display(as_json: bool) -> Iterator[Callable[[Summary | None], None]]:
 
 
 async def watch_grid(
-    profile: Path, areas: list[int] | None, as_json: bool, interval_s: float, duration_s: float | None
+    profile: Path,
+    areas: list[int] | None,
+    as_json: bool,
+    interval_s: float,
+    duration_s: float | None,
+    centre: str | None = None,
 ) -> None:
-    async with OperatorClient(profile) as client:
+    async with OperatorClient(profile) as router:
+        client = router.get_centre_client(centre) if centre else router
         model = await client.get_model()
         async with client.subscribe(areas) as subscription:
             end_time_s = time.monotonic() + (math.inf if duration_s is None else duration_s)

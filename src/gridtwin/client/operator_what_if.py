@@ -5,7 +5,7 @@ from urllib.parse import quote
 
 import msgspec
 
-from gridtwin.client.operator_transport import OperatorTransport
+from gridtwin.client.operator_centres import CentreRouter
 from gridtwin.protocol.what_if import Action, Mode, WhatIfJob, WhatIfRequest
 
 RUNNING_WAIT_S = 1.0
@@ -13,12 +13,13 @@ QUEUED_WAIT_S = 5.0
 """A queued job has no progress to report, and each request costs the cluster two linearizable reads."""
 
 
-class WhatIfClient(OperatorTransport):
+class WhatIfClient(CentreRouter):
     async def submit_what_if(
         self, actions: Sequence[Action], *, version: int | None = None, mode: Mode = "ac"
     ) -> WhatIfJob:
         """Start a job on `version`, by default the latest. Requires the operator role."""
-        response = await self.request("POST", "/v1/what-ifs", body=WhatIfRequest(list(actions), version, mode))
+        client = await self._select_client(version)
+        response = await client.request("POST", "/v1/what-ifs", body=WhatIfRequest(list(actions), version, mode))
         return msgspec.json.decode(response.body, type=WhatIfJob)
 
     async def get_what_if(self, job_id: str, *, wait_s: float = 0.0) -> WhatIfJob:
@@ -41,7 +42,8 @@ class WhatIfClient(OperatorTransport):
         self, actions: Sequence[Action], *, version: int | None = None, mode: Mode = "ac"
     ) -> WhatIfJob:
         """Submit a job and return it once it is done, failed or cancelled."""
-        return await self.wait_for_what_if(await self.submit_what_if(actions, version=version, mode=mode))
+        client = await self._select_client(version)
+        return await client.wait_for_what_if(await client.submit_what_if(actions, version=version, mode=mode))
 
 
 def _get_path(job_id: str) -> str:

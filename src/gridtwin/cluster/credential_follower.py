@@ -13,7 +13,7 @@ import msgspec
 import structlog
 
 from gridtwin.cluster import registry_exchange as exchange
-from gridtwin.errors import UnavailableError
+from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.files import read_checked_json, write_checked_json, write_file_atomically
 from gridtwin.log.head.checked_store import get_polled_store, get_unchecked_store
 from gridtwin.metadata.polling import get_poll_factor
@@ -25,6 +25,7 @@ from gridtwin.runtime.credentials import PUBLIC_ROLES
 from gridtwin.runtime.registry import SignedRegistry
 from gridtwin.runtime.secret_paths import REGISTRY_NAME
 
+PARTNER_REGISTRY_NAME = "partner.registry"
 POLL_INTERVAL_S = 1.0
 FULL_POLL_PERIOD = 30
 """In polls. It covers a command that failed between its writes of the registry and of the order."""
@@ -42,6 +43,8 @@ class CredentialFollower:
         self._record_sources: set[NodeConfig] = set()
         """Those that have supplied their records."""
         self._registry_path = context.data_directory / REGISTRY_NAME
+        self._partner_path = context.data_directory / PARTNER_REGISTRY_NAME
+        self._saved_partner_registry: SignedRegistry | None = None
         self._records_path = context.data_directory / RECORD_CACHE_NAME
         self._saved_registry: SignedRegistry | None = None
         self._saved_records: list[CredentialRecord] = []
@@ -119,7 +122,9 @@ class CredentialFollower:
         if (signed := self._verifier.signed) is None:
             return exchange.RegistryReply(None, is_informed=False)
         data = signed.data if signed.registry.order > request.known_order else None
-        return exchange.RegistryReply(data, self._verifier.is_informed)
+        partner = self._verifier.partner_signed
+        partner_data = partner.data if partner and partner.registry.order != request.known_partner_order else None
+        return exchange.RegistryReply(data, self._verifier.is_informed, partner_data)
 
     async def _accept_offer(self, request: exchange.OfferRegistry) -> None:
         self._verifier.offer_registry(request.data)
@@ -141,6 +146,8 @@ class CredentialFollower:
     def _load_files(self) -> None:
         if self._registry_path.exists() and self._context.security.load_registry(self._registry_path):
             self._verifier.is_informed = True
+        with contextlib.suppress(OSError, InvalidInputError):  # The store and the other nodes have copies.
+            self._verifier.offer_partner_registry(self._partner_path.read_bytes())
         try:
             self._verifier.records.add_records(read_checked_json(self._records_path, list[CredentialRecord]))
         except FileNotFoundError:
@@ -157,6 +164,9 @@ class CredentialFollower:
                 # The credentials from before the upgrade can be computed from it. systemd's units cannot delete it.
                 with contextlib.suppress(OSError):
                     delete_cluster_keys(self._context.security.paths)
+            if (partner := self._verifier.partner_signed) is not None and partner is not self._saved_partner_registry:
+                await asyncio.to_thread(write_file_atomically, self._partner_path, partner.data)
+                self._saved_partner_registry = partner
             if (records := self._verifier.records.get_records()) != self._saved_records:
                 await asyncio.to_thread(write_checked_json, self._records_path, records)
                 self._saved_records = records

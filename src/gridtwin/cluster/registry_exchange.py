@@ -10,12 +10,14 @@ import structlog
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.runtime.credential_verifier import CredentialVerifier
-from gridtwin.runtime.metadata_store import MetadataStore
+from gridtwin.runtime.metadata_store import MetadataStore, Versioned
+from gridtwin.runtime.registry import SignedRegistry
 from gridtwin.runtime.rpc import RpcPool
 
 REGISTRY_KEY = "credentials/registry"
 ORDER_KEY = "credentials/registry-order"
 """Nodes poll this small value, and read the registry only if it differs from theirs."""
+PARTNER_REGISTRY_KEY = "credentials/partner-registry"
 REQUEST_TIMEOUT_S = 1.0
 MAX_SOURCE_COUNT = 8
 """Of each role."""
@@ -27,12 +29,14 @@ class GetRegistry(msgspec.Struct):
     """Answered with a RegistryReply."""
 
     known_order: tuple[int, int]
+    known_partner_order: tuple[int, int] = (0, 0)
 
 
 class RegistryReply(msgspec.Struct):
     data: bytes | None
     """None unless it is newer than `known_order`."""
     is_informed: bool
+    partner_data: bytes | None = None
 
 
 class OfferRegistry(msgspec.Struct):
@@ -46,10 +50,10 @@ def select_sources(config: ClusterConfig, shard: int = 0) -> list[NodeConfig]:
     return [*config.get_nodes("api")[:MAX_SOURCE_COUNT], *log_nodes[:MAX_SOURCE_COUNT]]
 
 
-def _offer_registry(verifier: CredentialVerifier, data: bytes | None, source: str) -> None:
+def _offer_registry(verifier: CredentialVerifier, data: bytes | None, source: str, is_partner: bool = False) -> None:
     try:
         if data is not None:
-            verifier.offer_registry(data)
+            (verifier.offer_partner_registry if is_partner else verifier.offer_registry)(data)
     except InvalidInputError as error:
         logger.warning("registry_refused", source=source, error=str(error))
 
@@ -59,9 +63,10 @@ async def ask_nodes(verifier: CredentialVerifier, peers: RpcPool, nodes: Iterabl
 
     async def ask_node(node: NodeConfig) -> bool:
         with contextlib.suppress(UnavailableError):
-            request = GetRegistry(verifier.registry.order)
+            request = GetRegistry(verifier.registry.order, verifier.partner_order)
             reply = await peers.get(node.rpc_address).call(request, RegistryReply, REQUEST_TIMEOUT_S)
             _offer_registry(verifier, reply.data, node.name)
+            _offer_registry(verifier, reply.partner_data, node.name, is_partner=True)
             return reply.is_informed
         return False
 
@@ -72,7 +77,29 @@ async def read_store(verifier: CredentialVerifier, store: MetadataStore) -> tupl
     """Apply the stored registry if it is newer, and return its revision and bytes."""
     entry = await store.get(REGISTRY_KEY)
     _offer_registry(verifier, entry and entry.value, "the metadata store")
+    await _read_partner_registry(verifier, store)
     return (0, None) if entry is None else (entry.revision, entry.value)
+
+
+async def _read_partner_registry(verifier: CredentialVerifier, store: MetadataStore) -> Versioned | None:
+    entry = None if verifier.registry.partner is None else await store.get(PARTNER_REGISTRY_KEY)
+    _offer_registry(verifier, entry and entry.value, "the metadata store", is_partner=True)
+    return entry
+
+
+async def _write_partner_registry(verifier: CredentialVerifier, store: MetadataStore) -> SignedRegistry | None:
+    """Return the partner's registry that the store has afterwards."""
+    while verifier.partner_signed is not None:
+        entry = await _read_partner_registry(verifier, store)
+        if (signed := verifier.partner_signed) is None or (entry is not None and entry.value == signed.data):
+            return signed
+        await store.compare_and_swap(PARTNER_REGISTRY_KEY, entry.revision if entry else 0, signed.data)
+    return None
+
+
+def _encode_order(signed: SignedRegistry | None, partner_signed: SignedRegistry | None) -> bytes:
+    own_order = (0, 0) if signed is None else signed.registry.order
+    return msgspec.json.encode((*own_order, *(partner_signed.registry.order if partner_signed else ())))
 
 
 async def synchronize_store(verifier: CredentialVerifier, store: MetadataStore) -> None:
@@ -82,7 +109,7 @@ async def synchronize_store(verifier: CredentialVerifier, store: MetadataStore) 
     if (signed := verifier.signed) is None or not verifier.is_informed:
         return
     if data == signed.data or await store.compare_and_swap(REGISTRY_KEY, revision, signed.data) is not None:
-        order = msgspec.json.encode(signed.registry.order)
+        order = _encode_order(signed, await _write_partner_registry(verifier, store))
         if order_entry is None or order_entry.value != order:
             await store.compare_and_swap(ORDER_KEY, order_entry.revision if order_entry else 0, order)
 
@@ -90,4 +117,4 @@ async def synchronize_store(verifier: CredentialVerifier, store: MetadataStore) 
 async def has_other_order(verifier: CredentialVerifier, store: MetadataStore) -> bool:
     if (entry := await store.get(ORDER_KEY)) is None:
         return verifier.signed is not None
-    return entry.value != msgspec.json.encode(verifier.registry.order)
+    return entry.value != _encode_order(verifier.signed, verifier.partner_signed)

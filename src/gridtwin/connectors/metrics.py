@@ -32,6 +32,23 @@ _GATEWAY_METRICS: tuple[_Definition, ...] = (
     ("unacknowledged_batches", "Batches in memory or in the spool.", lambda item: item.client.unacknowledged_count),
     ("acknowledged_readings_total", "Readings that the cluster has stored.", lambda item: item.acknowledged_count),
 )
+_CENTRE_METRICS: tuple[_Definition, ...] = (
+    (
+        "unreachable_gateways",
+        "Gateways that this centre does not answer.",
+        lambda items: sum(not item.is_reachable for item in items),
+    ),
+    (
+        "unacknowledged_batches",
+        "The backlog for this centre.",
+        lambda items: sum(item.unacknowledged_count for item in items),
+    ),
+    (
+        "dropped_readings_total",
+        "Readings that only the other centre has.",
+        lambda items: sum(item.dropped_reading_count for item in items),
+    ),
+)
 
 
 def _create_metrics(label: str, definitions: Iterable[_Definition], items: Mapping[str, Any]) -> Iterator[Metric]:
@@ -54,6 +71,7 @@ class ServiceCollector:
         yield from _create_metrics("device", _DEVICE_METRICS, readers)
         gateways = {gateway.client.gateway_id: gateway for gateway in self._service.gateways}
         yield from _create_metrics("gateway", _GATEWAY_METRICS, gateways)
+        yield from _create_metrics("centre", _CENTRE_METRICS, self._service.list_centres())
         metric = CounterMetricFamily("gridtwin_field_samples", "Received values.", labels=["device", "outcome"])
         for name, reader in readers.items():
             for outcome, count in zip(OUTCOMES, reader.points.outcome_counts.tolist(), strict=True):

@@ -14,7 +14,7 @@ import numpy as np
 import structlog
 import uvloop
 
-from gridtwin.client.gateway import GatewayClient
+from gridtwin.client.gateway import CentreStatus, GatewayClient
 from gridtwin.connectors import rules
 from gridtwin.connectors.config import Device, GatewayConfig, PolledDevice, load_gateway_config
 from gridtwin.connectors.device_points import DevicePoints
@@ -206,9 +206,17 @@ class GatewayService:
             if event_log is not None:
                 event_log.release_all_events()
 
+    def list_centres(self) -> dict[str, list[CentreStatus]]:
+        """Return each gateway's status for each centre of a pair, by the centre's name."""
+        centres: dict[str, list[CentreStatus]] = {}
+        for status in (item for gateway in self.gateways for item in gateway.client.centres if item.name):
+            centres.setdefault(status.name, []).append(status)
+        return centres
+
     async def log_cluster_errors(self) -> None:
         """Run until cancelled."""
         logged_error = ""
+        logged_centres: set[str] = set()
         while True:
             await asyncio.sleep(CLUSTER_CHECK_INTERVAL_S)
             clients = [gateway.client for gateway in self.gateways if not gateway.client.is_connected]
@@ -216,6 +224,13 @@ class GatewayService:
             if error and error != logged_error:
                 logger.warning("cluster_unreachable", count=len(clients), gateway_id=clients[0].gateway_id, cause=error)
             logged_error = error
+            centres = self.list_centres()
+            failed = {name: item for name, items in centres.items() for item in items if not item.is_reachable}
+            for name in failed.keys() - logged_centres:
+                logger.warning(
+                    "centre_unreachable", centre=name, cause=str(failed[name].connection_error or "no response")
+                )
+            logged_centres = set(failed)
 
     def _recover_events(self) -> EventLog | None:
         """Open the event log, and report what a crash has left in it like buffered events. PMUs have no events."""

@@ -88,6 +88,10 @@ class Alarm(Condition, frozen=True, kw_only=True, gc=False):
     """The list's revision when a command last shelved this occurrence."""
     shelf_command_hash: str | None = None
     """Identifies that command while it is in force, so that a repeated request gets the same response."""
+    handled_at: str | msgspec.UnsetType = msgspec.UNSET
+    """When an operator of either centre last acknowledged, shelved or unshelved it."""
+    centre: str | msgspec.UnsetType = msgspec.UNSET
+    """Set by an `OperatorClient` with two centres: the one whose `id` and revisions these are."""
 
     def is_seen_at(self, revision: int) -> bool:
         """Return whether the list at `revision` had this alarm's last annunciation and its last shelving."""

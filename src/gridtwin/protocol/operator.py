@@ -18,6 +18,24 @@ class ErrorResponse(msgspec.Struct):
     error: ErrorDetail
 
 
+class PairStatus(msgspec.Struct, frozen=True):
+    """What a centre with a partner says about a version."""
+
+    centre: str
+    """The version's number holds only there."""
+    partner: str
+    overrides_may_be_outdated: bool
+    """A crew report or suppression may have been entered or withdrawn at the partner, and be missing here."""
+    is_model_outdated: bool
+    """The partner has a newer model, which this centre has yet to activate."""
+
+
+PAIR_HEADER = "Gridtwin-Pair"
+"""With the latest version of a centre that has a partner: its PairStatus as JSON."""
+DEGRADED_HEADER = "Gridtwin-Degraded"
+"""In every response of such a centre while its latest version is stale or has lost its telemetry."""
+
+
 class VersionStatus(msgspec.Struct, kw_only=True):
     """The latest version, and a claim about its age that expires."""
 
@@ -34,6 +52,7 @@ class VersionStatus(msgspec.Struct, kw_only=True):
     silent_gateway_count: int = 0
     area_count: int = 0
     """The number of selected areas."""
+    pair: PairStatus | msgspec.UnsetType = msgspec.UNSET
 
 
 class VersionReport(msgspec.Struct, kw_only=True, omit_defaults=True):
@@ -45,6 +64,7 @@ class VersionReport(msgspec.Struct, kw_only=True, omit_defaults=True):
     telemetry_lost: bool = False
     silent_areas: list[int] = []
     area_count: int = 0
+    pair: PairStatus | None = None
 
 
 class VersionInfo(msgspec.Struct, omit_defaults=True):
@@ -301,6 +321,10 @@ class OverrideInfo(msgspec.Struct, kw_only=True):
     """When newer readings refuted the crew's report, which from then on never applies."""
     is_until_withdrawn: bool = False
     """The cluster keeps `expires_at` at least 3 days ahead."""
+    may_be_outdated: bool | msgspec.UnsetType = msgspec.UNSET
+    """In the list of a centre with a partner: it may have been replaced or withdrawn there."""
+    is_copied: bool | msgspec.UnsetType = msgspec.UNSET
+    """In the response to a write: the partner has stored it too. Otherwise the partner warns its operators."""
 
 
 API_NODES_HEADER = "Gridtwin-Api-Nodes"

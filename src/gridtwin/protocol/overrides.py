@@ -5,6 +5,7 @@ An override is a log entry of its own, so a cut determines which overrides a fra
 
 import math
 from collections import defaultdict
+from collections.abc import Callable
 from functools import cmp_to_key
 from itertools import pairwise
 from typing import Literal
@@ -198,6 +199,8 @@ class OverrideIndex:
 
     def __init__(self, horizon_us: int, system: System | None = None) -> None:
         """With `system`, whose rows the overrides have, all sensors of a breaker are one target of crew reports."""
+        self.on_record: Callable[[Override], None] | None = None
+        """Called with each added record, possibly more than once."""
         self._system = system
         self._horizon_us = horizon_us
         self._pending: set[Override] = set()
@@ -213,7 +216,14 @@ class OverrideIndex:
         self._row_indices: dict[_Target, int] = {}
         self._forget_time_us = horizon_us
 
+    def list_records(self) -> list[Override]:
+        """Return every record of the last 7 days that is not cancelled, and the cancellations."""
+        cancellations = (msgspec.structs.replace(item, is_cancelled=True) for item in self._cancelled)
+        return [*(item for items in self._logged.values() for item in items), *cancellations]
+
     def add_override(self, override: Override) -> None:
+        if self.on_record is not None:
+            self.on_record(override)
         target = self._get_target(override)
         if override.is_cancelled is True:
             self._cancelled.add(get_original(override))

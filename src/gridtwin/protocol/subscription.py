@@ -14,6 +14,7 @@ from typing import Annotated, NamedTuple
 import msgspec
 
 from gridtwin.errors import InvalidInputError
+from gridtwin.protocol.operator import PairStatus
 
 SUBSCRIPTION_PATH = "/v1/subscribe"
 HISTORY_ID_HEADER = "Gridtwin-History-Id"
@@ -79,6 +80,7 @@ class UpdateHeader(msgspec.Struct):
     """Version numbers are comparable only within one history."""
     frameless_areas: list[int] = []
     """Only in /v1/encoded-state: the areas that had no frame, and so were stale even while the version was current."""
+    pair: PairStatus | msgspec.UnsetType = msgspec.UNSET
 
 
 def is_telemetry_lost(silent_area_count: int, area_count: int) -> bool:

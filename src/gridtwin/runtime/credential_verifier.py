@@ -20,7 +20,7 @@ from gridtwin.runtime.credentials import (
     format_body,
     parse_principal,
 )
-from gridtwin.runtime.registry import Registry, SignedRegistry, compute_digest, derive_session_key
+from gridtwin.runtime.registry import Entry, Registry, SignedRegistry, compute_digest, derive_session_key
 
 MAX_CACHED_SESSION_COUNT = 4096
 RETRY_DELAY_S = 1.0
@@ -34,15 +34,19 @@ class CredentialVerifier:
         self.cluster_keys = cluster_keys
         """They apply until the first registry arrives."""
         self.signed: SignedRegistry | None = None
+        self.partner_signed: SignedRegistry | None = None
+        """The newest known of the partner centre that `signed` names."""
+        self.registry = Registry(incarnation_id)
+        """What both say together. It is empty, with number 0, until a signed one is known."""
+        self._entries_by_digest: dict[bytes, Entry] | None = None
         self.is_informed = cluster_keys is not None
         """Whether `signed` covers what this node has confirmed before. An export can be of any age."""
         self.records = CredentialRecords(self._notify_listeners)
         self._listeners: list[Callable[[], None]] = []
 
     @property
-    def registry(self) -> Registry:
-        """An empty one with number 0 until a signed one is known."""
-        return Registry(self.incarnation_id) if self.signed is None else self.signed.registry
+    def partner_order(self) -> tuple[int, int]:
+        return (0, 0) if self.partner_signed is None else self.partner_signed.registry.order
 
     def add_revocation_listener(self, listener: Callable[[], None]) -> None:
         """Call `listener` after each change; it must close the connections whose principal `is_revoked`."""
@@ -58,8 +62,34 @@ class CredentialVerifier:
                 f"the registry is for incarnation_id={signed.registry.incarnation_id}; expected {self.incarnation_id}"
             )
         if signed.registry.order > self.registry.order:
+            partners = signed.registry.partner, self.registry.partner
+            if len({partner and partner.ca_certificate for partner in partners}) > 1:
+                self.partner_signed = None
             self.signed, self.cluster_keys = signed, None
-            self._notify_listeners()
+            self._merge_registries()
+
+    def offer_partner_registry(self, data: bytes) -> None:
+        """Apply `data` if it is newer. Raises InvalidInputError unless the partner's authority signed it."""
+        if (partner := self.registry.partner) is None or (self.partner_signed and data == self.partner_signed.data):
+            return
+        signed = SignedRegistry(data, partner.authority)
+        offered, known = signed.registry, self.partner_signed.registry if self.partner_signed else None
+        is_restored = known is not None and known.incarnation_id != offered.incarnation_id
+        if known is None or (offered.signed_us > known.signed_us if is_restored else offered.order > known.order):
+            self.partner_signed = signed
+            self._merge_registries()
+
+    def _merge_registries(self) -> None:
+        assert self.signed is not None
+        self.registry, self._entries_by_digest = self.signed.registry, None
+        if self.partner_signed is not None:
+            self.registry = self.registry.merge_partner(self.partner_signed.registry)
+        self._notify_listeners()
+
+    def _find_entry(self, credential: str) -> Entry | None:
+        if self._entries_by_digest is None:
+            self._entries_by_digest = {item.digest: item for items in self.registry.entries.values() for item in items}
+        return self._entries_by_digest.get(compute_digest(credential))
 
     def authenticate(self, credential: str) -> Principal:
         """Return the holder of `credential`, or raise AuthenticationError. No error message quotes the credential.
@@ -80,7 +110,7 @@ class CredentialVerifier:
             raise UnavailableError("the node has not yet learned which credentials are revoked", RETRY_DELAY_S)
         elif credential.startswith(SESSION_PREFIX):
             principal = self._verify_session(credential)
-        elif (entry := self.signed.entries_by_digest.get(compute_digest(credential))) is not None:
+        elif (entry := self._find_entry(credential)) is not None:
             self._require_valid(principal := entry.principal, entry.is_valid)
         else:
             raise AuthenticationError(UNKNOWN_ISSUER_MESSAGE)
@@ -106,17 +136,16 @@ class CredentialVerifier:
         if self.cluster_keys is not None:
             return self.cluster_keys.sign_session(principal, parent_credential)
         body = format_body(SESSION_PREFIX, principal)
-        return f"{body}.{encode_base64(derive_session_key(parent_credential).sign(self._format_session(body)))}"
-
-    def _format_session(self, body: str) -> bytes:
-        """A restore forgets the later sign-outs, so no session may outlive its incarnation."""
-        return f"{self.incarnation_id} {body}".encode()
+        signature = derive_session_key(parent_credential).sign(_format_session(self.incarnation_id, body))
+        return f"{body}.{encode_base64(signature)}"
 
     def _verify_session(self, credential: str) -> Principal:
         principal, (body, _, signature) = parse_principal(credential), credential.rpartition(".")
+        issuers = [self.incarnation_id, *([self.partner_signed.registry.incarnation_id] if self.partner_signed else ())]
+        messages = [_format_session(incarnation_id, body) for incarnation_id in issuers]
         for entry in self.registry.entries.get(principal.subject, ()):
             is_parent = (entry.role, entry.generation) == (principal.role, principal.generation)
-            if is_parent and _has_session_signature(entry.session_key, self._format_session(body), signature):
+            if is_parent and any(_has_session_signature(entry.session_key, item, signature) for item in messages):
                 self._require_valid(principal, entry.is_valid)
                 return principal
         raise AuthenticationError(UNKNOWN_ISSUER_MESSAGE)
@@ -129,6 +158,11 @@ class CredentialVerifier:
     def _notify_listeners(self) -> None:
         for listener in self._listeners:
             listener()
+
+
+def _format_session(incarnation_id: str | None, body: str) -> bytes:
+    """A restore forgets the later sign-outs, so no session may outlive the incarnation that began it."""
+    return f"{incarnation_id} {body}".encode()
 
 
 @functools.lru_cache(MAX_CACHED_SESSION_COUNT)

@@ -13,7 +13,7 @@ from gridtwin.errors import InvalidInputError
 
 LOG_LEVEL_VARIABLE = "GRIDTWIN_LOG_LEVEL"
 
-_CREDENTIAL_PATTERN = re.compile(r"g(?:t1|s[12])\.[a-z]+\.[\w.-]+")
+_CREDENTIAL_PATTERN = re.compile(r"g(?:(?:t1|s[12])\.[a-z]+|c1)\.[\w.-]+")
 
 
 class _StandardErrorLogger:

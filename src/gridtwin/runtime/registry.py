@@ -24,6 +24,7 @@ from gridtwin.model.times import get_system_time_us
 from gridtwin.runtime.authority import Authority, create_signature, has_valid_signature
 from gridtwin.runtime.config import NodeConfig
 from gridtwin.runtime.credentials import (
+    PUBLIC_ROLES,
     TOKEN_PREFIX,
     CredentialRole,
     Principal,
@@ -32,6 +33,7 @@ from gridtwin.runtime.credentials import (
     parse_principal,
     validate_name,
 )
+from gridtwin.runtime.partner import Partner
 from gridtwin.runtime.secret_paths import lock_directory
 
 MAGIC = b"gridtwin registry 1\n"
@@ -93,6 +95,7 @@ class Registry(msgspec.Struct, frozen=True):
     added_shards: tuple[int, ...] = ()
     nodes_revision: int = 0
     """As in ClusterConfig. `nodes` is empty while it is 0."""
+    partner: Partner | None = None
 
     @property
     def order(self) -> tuple[int, int]:
@@ -137,6 +140,30 @@ class Registry(msgspec.Struct, frozen=True):
         entries = self.entries.get(entry.principal.subject, ())
         is_listed = any(item.digest == entry.digest and item.is_valid for item in entries)
         return bool(entries) and entries[-1].generation >= entry.generation and not is_listed
+
+    def list_digests(self) -> set[bytes]:
+        return {entry.digest for entries in self.entries.values() for entry in entries}
+
+    def merge_partner(self, other: "Registry") -> "Registry":
+        """Add what the partner's registry says. A credential is valid if one lists it, and neither has withdrawn it.
+
+        So two credentials that the centres have issued for one name, each without knowing the other's, are both void.
+        """
+        entries = dict(self.entries)
+        for subject, theirs in other.entries.items():
+            if (ours := entries.setdefault(subject, theirs)) != theirs:
+                states: dict[bytes, State] = {}
+                for items, judge in ((ours, other), (theirs, self)):
+                    for entry in items:
+                        state = State.REVOKED if judge.has_withdrawn(entry) else entry.state
+                        states[entry.digest] = max(state, states.get(entry.digest, state))
+                merged = {entry.digest: replace(entry, state=states[entry.digest]) for entry in (*theirs, *ours)}
+                ordered = sorted(merged.values(), key=lambda entry: (entry.generation, entry.digest))
+                entries[subject] = _set_state(ordered, State.VALID, lambda _: False)
+        partner = self.partner
+        if partner is not None and other.nodes:
+            partner = replace(partner, nodes=tuple(node for node in other.nodes if node.role in PUBLIC_ROLES))
+        return replace(self, entries=entries, partner=partner)
 
 
 class SignedRegistry:

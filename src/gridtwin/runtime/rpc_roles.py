@@ -90,6 +90,7 @@ SENDER_ROLES: dict[str, tuple[Role, ...]] = {
     "FramesRequest": _DATA_NODES,
     "IntervalsRequest": _DATA_NODES,
     "LagNotice": ("log",),
+    "OverrideBucketsRequest": ("api",),
     "OverridesRequest": _DATA_NODES,
     "ProgressRequest": ("sequencer",),
     "ReadingsRequest": _DATA_NODES,
@@ -142,6 +143,14 @@ SENDER_ROLES: dict[str, tuple[Role, ...]] = {
     "SubmitWhatIf": ("api",),
     "WaitForWhatIf": ("api",),
 }
+
+
+MODEL_CHANGE_TYPES = ("ActivateModel", "FollowHead", "PrepareModel")
+"""In a cluster with a partner centre, API nodes may send these too, because they copy the partner's model."""
+
+
+def may_send_with_partner(role: str, message_type: str) -> bool:
+    return role == "api" and message_type in MODEL_CHANGE_TYPES
 
 
 def may_send(role: str, message_type: str) -> bool:

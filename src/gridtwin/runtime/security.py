@@ -17,6 +17,8 @@ from gridtwin.runtime.certificates import Identity, certify_nodes, format_incarn
 from gridtwin.runtime.cluster_key import read_cluster_keys
 from gridtwin.runtime.config import Address, ClusterConfig, NodeConfig
 from gridtwin.runtime.credential_verifier import CredentialVerifier
+from gridtwin.runtime.credentials import encode_base64
+from gridtwin.runtime.partner import PARTNER_TOKEN_PREFIX, format_token_message, verify_token
 from gridtwin.runtime.secret_paths import SecretPaths
 from gridtwin.runtime.tls_policy import requires_tls
 
@@ -94,6 +96,24 @@ class Security:
 
     def sign_message(self, message: bytes) -> bytes:
         return create_signature(self._key, message)
+
+    def create_partner_token(self) -> str:
+        """Return the bearer token by which the partner centre knows this node."""
+        partner = self.credentials.registry.partner
+        assert partner is not None
+        signature = self.sign_message(format_token_message(partner.authority))
+        return f"{PARTNER_TOKEN_PREFIX}.{encode_base64(self.certificate)}.{encode_base64(signature)}"
+
+    def require_partner_token(self, token: str) -> None:
+        """Raise AuthenticationError unless `token` is that of an API node of the partner centre."""
+        verifier = self.credentials
+        if (partner := verifier.registry.partner) is None:
+            raise AuthenticationError("the cluster has no partner centre; run `gridtwin centre pair` there")
+        certificate = verify_token(token, partner.authority, verifier.ca_certificate)
+        if certificate is None or (identity := parse_identity(certificate)) is None or identity.role != "api":
+            raise AuthenticationError("only the API nodes of the partner centre may send this request")
+        if verifier.partner_signed is not None and is_revoked(certificate, verifier.partner_signed.registry):
+            raise AuthenticationError(f"the certificate of {identity.name} has been revoked")
 
     def get_configured_name(self, address: Address) -> str | None:
         return self._names.get(address)

@@ -13,17 +13,28 @@ from gridtwin.runtime.credentials import Principal
 routes = RouteTable("Session")
 
 
+class SessionPair(msgspec.Struct):
+    centre: str
+    partner: str
+    partner_urls: list[str]
+    """Its API nodes accept the session's credential too."""
+
+
 class Session(msgspec.Struct):
     name: str
     role: str
     credential: str
     """The caller's credential. The console needs it for API nodes on other hosts, which never get the cookie."""
     api_urls: list[str]
+    pair: SessionPair | msgspec.UnsetType = msgspec.UNSET
 
 
 def _describe_session(call: Call, credential: str) -> Session:
     urls = call.services.access.list_reachable_urls(call.request)
-    return Session(call.principal.name, call.principal.role, credential, urls)
+    session = Session(call.principal.name, call.principal.role, credential, urls)
+    if (partner := call.services.access.credentials.registry.partner) is not None:
+        session.pair = SessionPair(partner.own_name, partner.name, call.services.access.partner_urls)
+    return session
 
 
 def _find_session(call: Call, credential: str) -> Principal | None:

@@ -58,7 +58,7 @@ class _Connection:
         self._call_in_share = functools.partial(
             call.request.app[CPU_SHARES_KEY].call_in_share, call.principal.name, limits.SOCKET_CPU
         )
-        self._subscriber = Subscriber(call.services.currency)
+        self._subscriber = Subscriber(call.services.currency, call.services.pairs)
         self._may_send = asyncio.Event()
 
     async def receive_messages(self) -> None:

@@ -56,6 +56,8 @@ async def _list_warnings(call: Call, version: int) -> list[str]:
     newest = services.reader.newest_manifest
     if newest is not None and newest.model_hash != (await services.reader.get_manifest(version)).model_hash:
         warnings.append("The model has changed since the version; IDs are those of the version's model.")
+    if newest is not None and (pair := services.pairs.describe_version(newest)) and pair.overrides_may_be_outdated:
+        warnings.append(f"Crew reports may be outdated, because they cannot be confirmed with centre {pair.partner}.")
     try:
         breaker_ids = await call.services.what_ifs.list_switched_breakers(version)
     except UnavailableError:

@@ -1,0 +1,96 @@
+"""Keeps a centre's model equal to the newest that either centre has applied.
+
+One API node at a time starts a child process, which does what `gridtwin model apply` does with the partner's model.
+"""
+
+import asyncio
+import contextlib
+import time
+
+import msgspec
+import structlog
+
+from gridtwin.centres.link import PartnerLink
+from gridtwin.errors import UnavailableError
+from gridtwin.protocol.centres import ModelReply
+from gridtwin.rollout.stamps import read_stamp
+from gridtwin.runtime.config import ClusterConfig
+from gridtwin.runtime.context import NodeContext
+from gridtwin.runtime.launcher import bind_to_parent, get_module_command
+
+CHILD_MODULE = "gridtwin.cli.model_copy"
+TURN_KEY = "centres/model-turn"
+TURN_DURATION_US = 10_000_000
+"""A turn only saves work: of two concurrent changes, the sequencer activates one."""
+COPY_TIMEOUT_S = 600.0
+RETRY_DELAY_S = 30.0
+
+logger = structlog.get_logger()
+
+
+class CopyJob(msgspec.Struct):
+    config: ClusterConfig
+    node_name: str
+    registry: bytes
+    partner_registry: bytes | None
+    model: ModelReply
+
+
+class ModelCopier:
+    def __init__(self, context: NodeContext, link: PartnerLink) -> None:
+        self.is_behind = False
+        """As of the partner's last answer."""
+        self._context, self._link = context, link
+        self._failure, self._retry_at_s = "", 0.0
+
+    async def follow_partner(self) -> None:
+        """Raises UnavailableError while the models differ."""
+        own = await read_stamp(self._context)
+        other = await self._link.fetch_model()
+        is_different = other.model_hash != own.model_hash
+        self.is_behind = is_different and other.stamp_us > own.stamp_us
+        if other.stamp_us > own.stamp_us and time.monotonic() >= self._retry_at_s and await self._take_turn():
+            self._failure = await self._run_child(other)
+            self._retry_at_s = time.monotonic() + RETRY_DELAY_S * bool(self._failure)
+        if self.is_behind:
+            raise UnavailableError(
+                f"the partner has a newer model{self._failure and ', whose copy failed: '}{self._failure}"
+            )
+        if is_different and other.stamp_us < own.stamp_us:
+            raise UnavailableError("the partner has not copied this centre's model yet")
+
+    async def _take_turn(self) -> bool:
+        context = self._context
+        entry, now_us = await context.metadata.get(TURN_KEY), context.clock.get_time_us()
+        name, time_us = msgspec.json.decode(entry.value, type=tuple[str, int]) if entry else ("", 0)
+        if name != context.node.name and abs(now_us - time_us) < TURN_DURATION_US:
+            return False
+        value = msgspec.json.encode((context.node.name, now_us))
+        return await context.metadata.compare_and_swap(TURN_KEY, entry.revision if entry else 0, value) is not None
+
+    async def _run_child(self, model: ModelReply) -> str:
+        """Return the cause of a failure, or an empty string."""
+        context, verifier = self._context, self._context.security.credentials
+        assert verifier.signed is not None
+        partner_data = verifier.partner_signed.data if verifier.partner_signed else None
+        job = CopyJob(context.config, context.node.name, verifier.signed.data, partner_data, model)
+        logger.info("model_copy_started", model_hash=model.model_hash)
+        pipe, command = asyncio.subprocess.PIPE, bind_to_parent(get_module_command(CHILD_MODULE))
+        try:
+            child = await asyncio.create_subprocess_exec(*command, stdin=pipe, stdout=pipe)
+        except OSError as error:
+            return str(error)
+        output, deadline_s = (
+            asyncio.create_task(child.communicate(msgspec.json.encode(job))),
+            time.monotonic() + COPY_TIMEOUT_S,
+        )
+        try:
+            while not (await asyncio.wait([output], timeout=TURN_DURATION_US / 3e6))[0]:
+                if time.monotonic() > deadline_s:
+                    return f"it took over {COPY_TIMEOUT_S:g} s"
+                with contextlib.suppress(UnavailableError):
+                    await self._take_turn()
+        finally:
+            if child.returncode is None:
+                child.kill()
+        return (output.result()[0].decode().strip() or f"exit status {child.returncode}") if child.returncode else ""

@@ -1,0 +1,198 @@
+"""Copies the partner's overrides, and knows for which versions none is missing. It does no I/O of its own.
+
+The records of both centres form one set, in which the newest of each target holds, so they need no order.
+
+Invariant: a version whose as-of time follows the acknowledgement of an override, at either centre, has that override
+or is not confirmed.
+
+1. A pull that has stored every record grants a lease, which ends LEASE_DURATION_S after the pull *started*.
+2. A lease confirms only the versions of its model that are late enough to contain those records.
+3. A write is acknowledged once the partner has completed a pull that started after it, or else LEASE_DURATION_S after
+   it was durable. By then every lease that lacks it has ended.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Iterable
+from typing import NamedTuple, Protocol
+
+from msgspec.structs import replace
+
+from gridtwin.errors import GridtwinError, UnavailableError
+from gridtwin.model.times import format_time
+from gridtwin.protocol.centres import OverridesReply, PortableOverride
+from gridtwin.protocol.overrides import get_original
+
+LEASE_DURATION_S = 3.0
+MAX_CLOCK_RATE_ERROR = 0.01
+PULL_INTERVAL_S = 0.5
+RETRY_DELAY_S = 0.1
+VISIBILITY_DELAY_US = 500_000
+"""A version contains what its shard had acknowledged this long before its as-of time."""
+MAX_LEAD_US = 2_000_000
+"""A record that is dated later waits, because it would block every write to its target."""
+FULL_PULL_INTERVAL_S = 600.0
+"""It restores the records that this centre's log has lost."""
+MAX_CONCURRENT_APPEND_COUNT = 32
+
+
+class OverrideView(Protocol):
+    """A centre's log, in one model."""
+
+    @property
+    def model_hash(self) -> str: ...
+
+    async def list_buckets(self, digests: dict[str, int], since_us: int = 0) -> OverridesReply: ...
+
+    def has_sensor(self, record: PortableOverride) -> bool: ...
+
+    async def append_record(self, record: PortableOverride) -> None: ...
+
+
+class OverrideSource(Protocol):
+    async def open_view(self) -> OverrideView:
+        """Return the view in the model of the latest version."""
+
+
+class PartnerOverrides(Protocol):
+    async def fetch_overrides(self, digests: dict[str, int]) -> OverridesReply: ...
+
+    async def request_copy(self) -> None:
+        """Return once the partner's `copy_now` has."""
+
+
+class _Lease(NamedTuple):
+    model_hash: str
+    first_as_of_us: int
+    last_as_of_us: int
+    """It ends the lease even if this node's machine was paused with its monotonic clock."""
+    end_s: float
+
+
+class OverrideCopier:
+    def __init__(self, source: OverrideSource, partner: PartnerOverrides, get_time_us: Callable[[], int]) -> None:
+        self.problem: str | None = "no pull has finished yet"
+        self._source, self._partner, self._get_time_us = source, partner, get_time_us
+        self._leases: list[_Lease] = []
+        self._digests: dict[str, int] = {}
+        self._model_hash = ""
+        self._first_as_of_us = 0
+        self._next_full_pull_s = 0.0
+        self._waiters: list[asyncio.Future[str | None]] = []
+        self._has_waiters = asyncio.Event()
+
+    def is_confirmed(self, model_hash: str, as_of_us: int) -> bool:
+        """Return whether the version has every override that the partner acknowledged before its as-of time."""
+        now_s = _get_monotonic_time_s()
+        return any(
+            now_s < lease.end_s and lease.first_as_of_us <= as_of_us < lease.last_as_of_us
+            for lease in self._leases
+            if lease.model_hash == model_hash
+        )
+
+    async def wait_until_copied(self) -> bool:
+        """Rule 3, after a write. Return whether the partner has it."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(LEASE_DURATION_S * (1 + MAX_CLOCK_RATE_ERROR)):
+                while True:
+                    with contextlib.suppress(GridtwinError):
+                        await self._partner.request_copy()
+                        return True
+                    await asyncio.sleep(RETRY_DELAY_S)
+        return False
+
+    async def copy_now(self) -> None:
+        """Return after a complete pull that starts after this call, or raise UnavailableError."""
+        self._waiters.append(waiter := asyncio.get_running_loop().create_future())
+        self._has_waiters.set()
+        if (problem := await waiter) is not None:
+            raise UnavailableError(problem)
+
+    async def run(self) -> None:
+        while True:
+            waiters, self._waiters = self._waiters, []
+            self._has_waiters.clear()
+            try:
+                await self._pull_overrides()
+                self.problem = None
+            except GridtwinError as error:
+                self.problem = str(error)
+            except Exception as error:  # Nothing that the partner sends may end the API nodes of this centre too.
+                self.problem = repr(error)
+            except BaseException:
+                self.problem, waiters = "the copying has stopped", waiters + self._waiters
+                raise
+            finally:
+                for waiter in waiters:
+                    if not waiter.done():
+                        waiter.set_result(self.problem)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(PULL_INTERVAL_S):
+                    await self._has_waiters.wait()
+
+    async def _pull_overrides(self) -> None:
+        started_s, started_us = _get_monotonic_time_s(), self._get_time_us()
+        view = await self._source.open_view()
+        if view.model_hash != self._model_hash or started_s >= self._next_full_pull_s:
+            self._model_hash, self._digests = view.model_hash, {}
+            self._next_full_pull_s = started_s + FULL_PULL_INTERVAL_S
+        reply = await self._partner.fetch_overrides(self._digests)
+        problems = await self._store_records(view, [record for items in reply.records.values() for record in items])
+        self._digests = {
+            key: digest
+            for key, digest in reply.digests.items()
+            if problems.keys().isdisjoint(reply.records.get(key, ()))
+        }
+        if problems:
+            raise UnavailableError(next(iter(problems.values())))
+        end_us = started_us + round(LEASE_DURATION_S * 1e6)
+        lease = _Lease(view.model_hash, self._first_as_of_us, end_us, started_s + LEASE_DURATION_S)
+        self._leases = [*(item for item in self._leases if item.end_s > started_s), lease]
+
+    async def _store_records(self, view: OverrideView, records: list[PortableOverride]) -> dict[PortableOverride, str]:
+        """Return why each record that is still missing could not be stored."""
+        if not (records := _omit_cancelled(records)):
+            return {}
+        own = await view.list_buckets({}, min(record.override.created_at_us for record in records))
+        missing = set(records).difference(*own.records.values())
+        problems, latest_us = {}, self._get_time_us() + MAX_LEAD_US
+        for record in missing:
+            if not view.has_sensor(record):
+                problems[record] = f"an override is for sensor_id={record.sensor_id!r}, which differs in this model"
+            elif record.override.created_at_us > latest_us and record.override.is_cancelled is not True:
+                time = format_time(record.override.created_at_us)
+                problems[record] = f"an override has created_at={time}, ahead of this centre's clock"
+        # Newest first, so that no version applies a report without the withdrawal that came with it.
+        for group in _split_by_rank(missing - problems.keys()):
+            for start in range(0, len(group), MAX_CONCURRENT_APPEND_COUNT):
+                await asyncio.gather(*map(view.append_record, group[start : start + MAX_CONCURRENT_APPEND_COUNT]))
+        # Another node may have stored the others a moment ago.
+        times_us = [record.override.created_at_us for record in records if not record.override.is_cancelled]
+        newest_us = max((time_us for time_us in times_us if time_us <= latest_us), default=0)
+        self._first_as_of_us = max(self._get_time_us() + VISIBILITY_DELAY_US, newest_us)
+        return problems
+
+
+def _omit_cancelled(records: list[PortableOverride]) -> list[PortableOverride]:
+    """A record that a wrong clock has dated counts as never logged. Its cancellation stays."""
+
+    def get_key(record: PortableOverride) -> PortableOverride:
+        return replace(record, override=get_original(record.override))
+
+    cancelled = {get_key(record) for record in records if record.override.is_cancelled}
+    return [item for item in records if not cancelled or item.override.is_cancelled or get_key(item) not in cancelled]
+
+
+def _split_by_rank(records: Iterable[PortableOverride]) -> list[list[PortableOverride]]:
+    """Return the newest record of each kind and element, and then all others."""
+    newest: dict[object, PortableOverride] = {}
+    others = []
+    for record in sorted(records, key=lambda item: (-item.override.created_at_us, item.sensor_id)):
+        target = record.sensor_id if record.override.kind == "suppression" else (record.element_id, record.side)
+        if record.override.is_cancelled or newest.setdefault(target, record) is not record:
+            others.append(record)
+    return [list(newest.values()), others]
+
+
+def _get_monotonic_time_s() -> float:
+    return asyncio.get_running_loop().time()
