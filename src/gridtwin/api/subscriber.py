@@ -14,6 +14,7 @@ from gridtwin.protocol.subscription import (
     encode_entry,
     encode_header,
 )
+from gridtwin.versions.reader import AreaRecord
 
 
 class Subscriber:
@@ -33,9 +34,13 @@ class Subscriber:
         self._present_at_request_us = 0
         self._unacknowledged_versions: deque[int] = deque()
         self._keyframe_ids: dict[int, Hashable] = {}
+        self._sent_keyframe_ids: object = None
+        """Those of the last snapshot that was sent for `areas`."""
+        self._is_prefix = False
+        """Whether `areas` are consecutive from 0."""
 
     def subscribe(self, request_id: int, areas: Sequence[int], min_version: int, history_id: str | None = None) -> None:
-        self.areas = areas
+        self.areas, self._sent_keyframe_ids, self._is_prefix = areas, None, list(areas) == list(range(len(areas)))
         self._history_id = history_id
         self.generation += 1
         self.needs_head = True
@@ -72,12 +77,8 @@ class Subscriber:
         self._sent_version = manifest.version
         self._min_version = manifest.version + 1
         self._unacknowledged_versions.append(manifest.version)
-        records, keyframe_ids = [snapshot.records[area] for area in self.areas], self._keyframe_ids
-        entries = [snapshot.entries[area] for area in self.areas]
-        for index, record in enumerate(records):
-            if keyframe_ids.get(record.area) != record.keyframe_id:
-                keyframe_ids[record.area] = record.keyframe_id
-                entries[index] = encode_entry(record.area, record.keyframe, record.delta)
+        entries, notable = self._select_entries(snapshot), snapshot.notable_records
+        records = [notable[area] for area in self.areas if area in notable] if notable else []
         header = UpdateHeader(
             FORMAT_VERSION,
             manifest.model_hash,
@@ -85,13 +86,30 @@ class Subscriber:
             manifest.as_of_us,
             self._request_id,
             self._present_at_request_us - manifest.as_of_us,
-            self._currency.find_stale_areas({record.area: record.has_frame for record in records}),
+            self._find_stale_areas(snapshot, records),
             *summarize_silence(records),
             history_id=manifest.history_id,
         )
         if self._pairs is not None:
             header.pair = self._pairs.describe_version(manifest)
         return [encode_header(header), *entries]
+
+    def _select_entries(self, snapshot: Snapshot) -> list[bytes]:
+        has_keyframes = snapshot.keyframe_ids is self._sent_keyframe_ids
+        if has_keyframes and self._is_prefix and len(self.areas) == len(snapshot.entries):
+            return snapshot.all_entries
+        entries = [snapshot.entries[area] for area in self.areas]
+        for index, area in enumerate(() if has_keyframes else self.areas):
+            if self._keyframe_ids.get(area) != (record := snapshot.records[area]).keyframe_id:
+                self._keyframe_ids[area] = record.keyframe_id
+                entries[index] = encode_entry(area, record.keyframe, record.delta)
+        self._sent_keyframe_ids = snapshot.keyframe_ids
+        return entries
+
+    def _find_stale_areas(self, snapshot: Snapshot, notable_records: list[AreaRecord]) -> list[int]:
+        if self._currency.has_overdue_watermark:
+            return self._currency.find_stale_areas({area: snapshot.records[area].has_frame for area in self.areas})
+        return [record.area for record in notable_records if not record.has_frame]
 
     def _record_request(self, request_id: int) -> None:
         self._request_id = request_id

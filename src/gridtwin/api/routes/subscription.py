@@ -108,7 +108,7 @@ class _Connection:
         if (snapshot := services.feed.snapshot) and (pieces := self._subscriber.create_update(snapshot)):
             size_bytes = sum(map(len, pieces))
             # aiohttp's `send_bytes` needs a task, and two system calls for a large message.
-            transport.write(b"".join((_encode_frame_header(size_bytes), *pieces)))
+            transport.writelines((_encode_frame_header(size_bytes), *pieces))
             SENT_BYTES.inc(size_bytes)
             UPDATE_AGE_SECONDS.observe((services.currency.get_present_us() - snapshot.manifest.as_of_us) / 1e6)
 
