@@ -11,6 +11,7 @@ import json
 import os
 import pkgutil
 import resource
+import struct
 import threading
 import time
 
@@ -37,6 +38,13 @@ HOOKS = {
     ],
 }
 """For each role: a function, and the marks of its start and its end."""
+FLUSH_HOOKS = {
+    "gridtwin.log.replica:Replica._write_entry": "arrived",
+    "gridtwin.telemetry.service:FrameService._add_entry": "visible",
+}
+BATCH_HEADER = struct.Struct("<I28xq8xq")
+"""The size, `reported_from_us` and `sent_at_us` of a batch."""
+MAX_FLUSH_AGE_US = 400_000
 SEARCH_FUNCTION = "gridtwin.estimation.estimator:Estimator.advance_deferred_search"
 
 
@@ -123,6 +131,22 @@ class Tracer:
 
         return call
 
+    def mark_flushes(self, function, name):
+        """Record when an entry passes `function`, and the start and the sending of its earliest recent flush."""
+
+        def call(owner, entry):
+            now_s, payload, offset, flushes = time.time(), entry.payload, 0, []
+            while entry.kind.name == "LIVE" and offset + BATCH_HEADER.size <= len(payload):
+                size, from_us, sent_us = BATCH_HEADER.unpack_from(payload, offset)
+                offset += max(size, BATCH_HEADER.size)
+                if 0 < now_s * 1e6 - from_us < MAX_FLUSH_AGE_US:
+                    flushes.append((from_us, sent_us))
+            if flushes:
+                self._marks.append((name, None, now_s, *min(flushes)))
+            return function(owner, entry)
+
+        return call
+
 
 def trace_clients(path):
     from gridtwin.verification import checker
@@ -161,3 +185,5 @@ def install_tracer(directory, name):
         replace_function(SEARCH_FUNCTION, tracer.count_searches)
     elif role == "log":
         os.pwrite, os.pwritev = tracer.time_writes(os.pwrite), tracer.time_writes(os.pwritev)
+        for function_path, name in FLUSH_HOOKS.items():
+            replace_function(function_path, functools.partial(tracer.mark_flushes, name=name))

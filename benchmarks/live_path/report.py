@@ -24,6 +24,10 @@ STEP_MARKS = (
 )
 """`building` is of each replica's first response; the column `first` has the earliest replica's. The column `disk` has
 the longest synchronous write since the last flush, and `previous` the end of the previous version's solve."""
+PARTS = (
+    *(("building", "built"), ("received", "fetched"), ("labelled", "encoded"), ("encoded", "stored")),
+    *(("committing", "swapped"), ("swapped", "committed"), ("notified", "served")),
+)
 SLOWEST_STEP_COUNT = 6
 WALL, CPU, SYSTEM, QUEUED, SEARCH = range(5)
 FIGURES = {
@@ -69,9 +73,13 @@ class Trace:
         self.marks = defaultdict(lambda: defaultdict(dict))
         """By as-of time, name and node: the counters of the first such mark."""
         self.writes, self.write_intervals = defaultdict(list), []
+        self.flushes = defaultdict(list)
+        """By mark and node, for each entry: its time, and the start and the sending of its earliest flush."""
         for path in sorted(set(directory.glob("*.jsonl")) - set(directory.glob("clients-*"))):
             for name, as_of_us, *counters in (mark for marks in read_lines(path) for mark in marks):
-                if name != "written":
+                if name in ("arrived", "visible"):
+                    self.flushes[name, path.stem].append(counters)
+                elif name != "written":
                     self.marks[as_of_us][name].setdefault(path.stem, 1e3 * np.array(counters))
                 elif self.start_us <= 1e6 * counters[0] < self.end_us:
                     self.writes[path.stem.rpartition("-")[0]].append(1e3 * counters[1])
@@ -128,6 +136,28 @@ class Trace:
         print("median", format_row(np.median(rows, axis=0)))
         for row in rows[-SLOWEST_STEP_COUNT:]:
             print(format_row(row))
+
+    def print_parts(self):
+        """Print medians over the versions that show a step: the last flush's way, and single nodes' use of time."""
+        times_us = sorted({step[1] for client in self.clients for step in client["steps"]} & {*self.versions})
+        flushes, rows = {key: np.array(items) for key, items in self.flushes.items()}, []
+        for as_of_us in times_us:
+            last = defaultdict(list)
+            for (name, node), table in flushes.items():
+                built_ms = self.marks[as_of_us]["building"].get(node, [0])[WALL]
+                needed = table[(table[:, 1] < as_of_us) & (table[:, 0] * 1e3 < built_ms)][-1:]
+                last[name] += [*needed[:, 0] * 1e3]
+                last["sent"] += [*needed[:, 2] / 1e3]
+            rows.append([max(last[name], default=np.nan) - as_of_us / 1e3 for name in ("sent", "arrived", "visible")])
+        print(
+            "last flush sent, arrived, visible:", *map(format_row, np.nanpercentile(rows, (50, 90), axis=0)), sep=" | "
+        )
+        print("wall cpu system queued search:", end="")
+        for start, end in PARTS:
+            pairs = ((self.marks[time_us][start], self.marks[time_us][end]) for time_us in times_us)
+            if spent := [ends[node] - starts[node] for starts, ends in pairs for node in starts.keys() & ends.keys()]:
+                print(f" {end}", *(f"{value:.1f}" for value in np.median(spent, axis=0)), end=";")
+        print()
 
     def print_phases(self):
         """Print medians over versions for the completion times, and means for the use of time and the tail's causes."""
@@ -187,7 +217,7 @@ def print_figures(directory):
 
 
 def main():
-    directory, sections = Path(sys.argv[1]), sys.argv[2:] or ["samples", "steps", "phases", "disks", "figures"]
+    directory, sections = Path(sys.argv[1]), sys.argv[2:] or ["samples", "steps", "parts", "phases", "disks", "figures"]
     trace = Trace(directory) if set(sections) - {"figures"} and any(directory.glob("clients-*")) else None
     for section in sections:
         if section == "figures":
