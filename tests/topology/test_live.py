@@ -10,7 +10,7 @@ import pytest
 from gridtwin.history.estimator import Version
 from gridtwin.history.substations import create_past_estimate
 from gridtwin.model.frame import CrewReport, Evidence
-from gridtwin.model.sensors import Position
+from gridtwin.model.sensors import Position, SensorKind
 from gridtwin.model.state import Label, Reason
 from gridtwin.simulator.substations import LAYOUTS, BayFinder
 from gridtwin.telemetry.crew_reports.frames import apply_report
@@ -191,7 +191,28 @@ def test_past_state_shows_the_switches_as_they_were(has_base):
 def test_workers_switch_only_when_all_have_the_same_candidate_ready():
     old, new, other = frozenset([1]), frozenset([1, 2]), frozenset([3])
     ready, preparing = Proposal(old, new, new, True), Proposal(old, old, new, False)
-    assert decide_expansion([ready, preparing], False) == (old, new)
-    assert decide_expansion([ready, Proposal(old, old, other, True)], False) == (old, new)
-    assert decide_expansion([ready, ready], False) == (new, None)
-    assert decide_expansion([Proposal(new, new), ready, Proposal(new, old)], False) == (new, None)
+    assert decide_expansion([ready, preparing], False, 8) == (old, new)
+    assert decide_expansion([ready, Proposal(old, old, other, True)], False, 8) == (old, new)
+    assert decide_expansion([ready, ready], False, 8) == (new, None)
+    assert decide_expansion([Proposal(new, new), ready, Proposal(new, old)], False, 8) == (new, None)
+
+
+def test_groups_are_compacted_once_many_are_idle():
+    active = frozenset(range(10))
+    assert decide_expansion([Proposal(active, frozenset([0, 1]))], False, 8) == (active, None)
+    assert decide_expansion([Proposal(active, frozenset([0]))], False, 8) == (active, frozenset([0]))
+
+
+def test_missing_statuses_expand_a_group_only_if_they_stay_missing():
+    workers = Workers(system := create_substations("double_busbar", "case30"))
+    coupler = find_loaded_coupler(system)
+
+    def remove_status(case, _):
+        case.is_present[case.find_sensors(SensorKind.BREAKER, coupler)] = False
+        return case.get_frames()
+
+    assert_settles(workers.run(28, edit_frames=remove_status), is_complete=False)
+    assert not workers.estimators[0].expanded_groups
+    assert_settles(results := workers.run(12, edit_frames=remove_status), is_complete=False)
+    assert get_position(*results[-1], coupler)["position"] == Position.CLOSED
+    assert (results[-1][1].buses["label"][:, 0] != Label.UNKNOWN).all()

@@ -43,22 +43,22 @@ let denseScratch = new Float64Array(0);
 function expandImage(keyframe: Image, sparse: Float64Array, sourceCount: number, patchStart: number): Float64Array {
   const [template, links, counts] = [keyframe.template!, keyframe.links!, keyframe.counts];
   const lists = sparse.subarray(2 * (sourceCount + counts.breaker), patchStart);
-  const size = template.length + lists.length;
+  const size = template.length + 2 * (links.length + counts.breaker) + lists.length;
   if (denseScratch.length < size) denseScratch = new Float64Array(size);
   const dense = denseScratch.subarray(0, size);
-  dense.set(template);
-  dense.set(lists, template.length);
+  dense.set(lists, size - lists.length);
   let first = 0;
   for (const count of [BUS_COLUMN_COUNT * counts.bus, BRANCH_COLUMN_COUNT * counts.branch]) {
     for (let cell = 0; cell < count; cell++) {
       const link = links[first + cell];
-      if (link === 0) continue;
-      const source = Math.abs(link) - 1;
-      dense[3 * first + cell] = link > 0 ? sparse[source] : 0 - sparse[source];
-      dense[3 * first + count + cell] = sparse[sourceCount + source];
+      dense[3 * first + cell] = link > 0 ? sparse[link - 1] : link < 0 ? 0 - sparse[-link - 1] : 0;
+      dense[3 * first + count + cell] = link ? sparse[sourceCount + Math.abs(link) - 1] : 0;
     }
+    dense.set(template.subarray(first, first + count), 3 * first + 2 * count);
     first += count;
   }
+  dense.set(template.subarray(first, first + 3 * counts.bus), 3 * first);
+  dense.set(template.subarray(first + 3 * counts.bus), 3 * (first + counts.bus) + 2 * counts.breaker);
   for (let row = 0, target = 3 * (first + counts.bus); row < counts.breaker; row++, target++) {
     const timeMs = (dense[target] = sparse[2 * sourceCount + row]);
     dense[target + counts.breaker] =
@@ -82,8 +82,8 @@ export function unpackImage(compressed: Uint8Array, keyframe?: Image): Image {
   const settingCount = formatVersion > 1 ? header.getUint32(20, true) : 0;
   const isSparse = formatVersion > 2;
   const [sourceCount, tailSize] = [24, 28].map((offset) => (isSparse ? header.getUint32(offset, true) : 0));
-  const templateSize = 3 * analogCount + 3 * bus + 8 * breaker;
-  const fixedSize = isSparse ? 2 * (sourceCount + breaker) : templateSize;
+  const templateSize = analogCount + 3 * bus + 6 * breaker;
+  const fixedSize = isSparse ? 2 * (sourceCount + breaker) : 3 * analogCount + 3 * bus + 8 * breaker;
   const tailStart = fixedSize + SETTING_FIELD_COUNT * settingCount + 3 * rejectionCount;
   const size = tailStart + tailSize;
   if (keyframe && scratch.length < size) scratch = new Float64Array(size);

@@ -27,10 +27,11 @@ class Decision(NamedTuple):
     candidate: GroupSet | None
 
 
-def decide_expansion(proposals: Sequence[Proposal], is_immediate: bool) -> Decision:
+def decide_expansion(proposals: Sequence[Proposal], is_immediate: bool, max_idle_count: int) -> Decision:
     """`proposals` are all workers', in the same order everywhere. Without `is_immediate`, none waits for a build.
 
-    A group is compacted again only when another one is expanded, because each change restarts the searches.
+    Each change restarts the searches. So a group is compacted again only when another one is expanded, or when over
+    `max_idle_count` are not requested.
     """
     requested = frozenset().union(*(item.requested for item in proposals))
     candidates = {item.candidate for item in proposals}
@@ -38,7 +39,7 @@ def decide_expansion(proposals: Sequence[Proposal], is_immediate: bool) -> Decis
     if candidate is not None and all(item.is_ready for item in proposals):
         return Decision(candidate, None)  # It may end the suspicions that have arisen meanwhile.
     active = Counter(item.active for item in proposals).most_common(1)[0][0]
-    if requested <= active:
+    if requested <= active and len(active - requested) <= max_idle_count:
         return Decision(active, None)
     if is_immediate:
         return Decision(requested, None)

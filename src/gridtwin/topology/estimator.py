@@ -21,12 +21,17 @@ from gridtwin.topology.reduction import Reduction
 
 SUSPICION_US = 1_000_000
 """A group is expanded once it has been suspect for this long. A search explains most conflicts sooner."""
+UNREPORTED_SUSPICION_US = 8_000_000
+"""The same while statuses are missing. By then a gateway that has come or gone has all of them, or none."""
 SUSPICION_INTERVAL_US = 10_000_000
 """The least time from one change of the reduced system to the next for a suspect group. Each restarts the searches."""
 SETTLING_US = 750_000
 """A suspect group stays withheld for this long after its expansion: the time in which a search must end."""
 RETENTION_US = 60_000_000
-"""A group stays expanded for at least this long after its last need, since a switching order has several steps."""
+"""A group stays expanded for at least this long after its last split, since a switching order has several steps."""
+MAX_IDLE_SHARE = 0.002
+MAX_IDLE_COUNT = 8
+"""More needlessly expanded groups than both of these cost more in half a minute than a change of the reduced system."""
 SPARE_AREA_DELAY_US = 20_000_000
 """A variant that has lasted this long gets the neighbouring workers' areas too, which take twice as long as its own."""
 MAX_IMMEDIATE_BUS_COUNT = 300
@@ -78,7 +83,9 @@ class TopologyEstimator:
         self._released: list[Iterator[None]] = []
         self._needs = np.zeros(len(groups.groups), np.uint8)
         """In the latest attempt."""
-        self._suspect_since_us, self._needed_at_us = np.zeros((2, len(groups.groups)), np.int64)
+        self._suspect_since_us, self._unreported_since_us, self._retained_until_us = np.zeros(
+            (3, len(groups.groups)), np.int64
+        )
         self._activated_at_us = 0
         self._memory_mw = np.zeros(len(groups.terminals))
         self._states: dict[int, State] = {}
@@ -129,7 +136,13 @@ class TopologyEstimator:
         self._active.estimator.reset()
         self._candidate = None
         self._active.reduction.is_unsettled[:] = False
-        for table in (self._needs, self._suspect_since_us, self._needed_at_us, self._memory_mw):
+        for table in (
+            self._needs,
+            self._suspect_since_us,
+            self._unreported_since_us,
+            self._retained_until_us,
+            self._memory_mw,
+        ):
             table[:] = 0
         for items in (self._states, self._checkpoints, self._preloaded, self._earlier_reports):
             items.clear()
@@ -191,8 +204,9 @@ class TopologyEstimator:
         await self._agree_on_variant(as_of_us, areas, own_frames, area_worker, worker_index, exchange)
         states = await solve(reduced if self._active is active else self._reduce_frames(own_frames))
         rows = list_area_rows(self._groups.group_start, areas)
-        since_us, is_suspect = self._suspect_since_us[rows], self._needs[rows] >= Need.SUSPECT
-        self._suspect_since_us[rows] = is_suspect * np.where(since_us > 0, since_us, as_of_us)
+        for times_us, need in ((self._suspect_since_us, Need.SUSPECT), (self._unreported_since_us, Need.UNREPORTED)):
+            since_us = times_us[rows]
+            times_us[rows] = (self._needs[rows] >= need) * np.where(since_us > 0, since_us, as_of_us)
         return states
 
     async def _solve(
@@ -235,17 +249,24 @@ class TopologyEstimator:
 
     def _list_requested_groups(self, as_of_us: int, areas: list[int], frames: Mapping[int, Frame]) -> GroupSet:
         rows = list_area_rows(self._groups.group_start, areas)
-        since_us, is_expanded = self._suspect_since_us[rows], self._active.reduction.is_expanded[rows]
-        is_due = (since_us + SUSPICION_US <= as_of_us) & (self._activated_at_us + SUSPICION_INTERVAL_US <= as_of_us)
-        is_due &= self._groups.can_split[rows]
-        is_needed = (self._needs[rows] == Need.REQUIRED) | (since_us > 0) & (is_expanded | is_due)
+        is_expanded, is_required = self._active.reduction.is_expanded[rows], self._needs[rows] == Need.REQUIRED
+        is_due = self._find_due_groups(as_of_us)[rows] & (self._activated_at_us + SUSPICION_INTERVAL_US <= as_of_us)
+        is_needed = is_required | is_due | is_expanded & (self._unreported_since_us[rows] > 0)
         if len(frames) < len(areas):
             is_needed |= is_expanded & ~np.isin(self._groups.group_area[rows], list(frames))
-        self._needed_at_us[rows[is_needed]] = as_of_us
-        # An area that has come from another worker has no time of need here.
-        self._needed_at_us[rows[is_expanded & (self._needed_at_us[rows] == 0)]] = as_of_us
-        is_retained = is_expanded & (as_of_us < self._needed_at_us[rows] + RETENTION_US)
-        return frozenset(rows[is_needed | is_retained].tolist())
+        # An area that has come from another worker has no time here.
+        is_required |= is_expanded & (self._retained_until_us[rows] == 0)
+        until_us = as_of_us + np.where(is_required, RETENTION_US, SUSPICION_INTERVAL_US)
+        until_us = np.maximum(self._retained_until_us[rows], until_us * (is_needed | is_required))
+        self._retained_until_us[rows] = until_us
+        return frozenset(rows[is_needed | is_expanded & (as_of_us < until_us)].tolist())
+
+    def _find_due_groups(self, as_of_us: int) -> BoolArray:
+        """Return the groups whose suspicion has lasted long enough, and that an expansion can help."""
+        suspect_us, unreported_us = self._suspect_since_us, self._unreported_since_us
+        is_due = (suspect_us > 0) & (suspect_us <= as_of_us - SUSPICION_US)
+        is_due |= (unreported_us > 0) & (unreported_us <= as_of_us - UNREPORTED_SUSPICION_US)
+        return np.asarray(is_due & self._groups.can_split)
 
     async def _agree_on_variant(
         self,
@@ -265,12 +286,12 @@ class TopologyEstimator:
         workers = np.unique(area_worker).tolist()
         payloads, _ = await gather_all(exchange, workers, worker_index, _TAG, msgspec.msgpack.encode(proposal), {})
         proposals = [msgspec.msgpack.decode(payloads[worker], type=Proposal) for worker in workers]
-        decision = decide_expansion(proposals, len(self._groups.sections) <= MAX_IMMEDIATE_BUS_COUNT)
+        max_idle_count = max(MAX_IDLE_COUNT, int(MAX_IDLE_SHARE * len(self._needs)))
+        decision = decide_expansion(proposals, len(self._groups.sections) <= MAX_IMMEDIATE_BUS_COUNT, max_idle_count)
         if decision.active != self._active.expanded:
             was_expanded = self._active.reduction.is_expanded
             self._activate_variant(decision.active, areas)
-            is_suspect = (self._suspect_since_us > 0) & (self._suspect_since_us + SUSPICION_US <= as_of_us)
-            is_suspect &= self._needs != Need.REQUIRED
+            is_suspect = self._find_due_groups(as_of_us) & (self._needs != Need.REQUIRED)
             for area, state in self._states.items():
                 is_suspect[self._groups.list_doubted_groups(area, state)] = True
             self._active.reduction.is_unsettled[:], self._activated_at_us = is_suspect & ~was_expanded, as_of_us
@@ -326,7 +347,7 @@ class TopologyEstimator:
             self._active = self._create_variant(expanded)
         self._released.append(previous.estimator.release_areas())
         self._preloaded, self._spare_steps = {}, None
-        self._needed_at_us[~self._active.reduction.is_expanded] = 0
+        self._retained_until_us[~self._active.reduction.is_expanded] = 0
         # The other areas are adopted again if they return.
         self._states = {area: self._states[area] for area in self._states.keys() & areas}
         for area in self._checkpoints.keys() & areas:

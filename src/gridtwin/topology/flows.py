@@ -23,6 +23,7 @@ from gridtwin.topology.layout import (
     P_SIGMA,
     Q_SIGMA,
     RESIDENT,
+    SATELLITE,
     UNKNOWN,
     UNKNOWN_COUNT,
     Group,
@@ -80,10 +81,11 @@ def sum_outflows(group: Group, scratch: Scratch, readings: Readings, reduced: St
         if not group.nodes[index].is_satellite:
             bus = group.nodes[index].bus
             _add_outflow(scratch, index, state.buses[bus, 2], state.buses[bus, 3], -1.0)
-    for terminal in group.terminals:
+    for index in range(len(group.terminals)):
+        terminal = group.terminals[index]
         if terminal.kind == RESIDENT:
             flows[terminal.node, UNKNOWN_COUNT] += terminal.has_shunt
-        elif terminal.branch < 0:
+        elif terminal.branch < 0 or (terminal.kind == SATELLITE and scratch.bays[index].published == UNKNOWN):
             flows[terminal.node, UNKNOWN_COUNT] += 1
         else:
             row, column = terminal.branch, 2 * terminal.side

@@ -43,9 +43,11 @@ class Need(IntEnum):
     NONE = 0
     USEFUL = 1
     """The readings may determine a value that the compact form leaves unknown."""
-    SUSPECT = 2
+    UNREPORTED = 2
+    """As SUSPECT, but some statuses are missing, as they are for seconds whenever a gateway comes or goes."""
+    SUSPECT = 3
     """The readings may show a wrong status that no bay breaker stands for."""
-    REQUIRED = 3
+    REQUIRED = 4
     """The positions split or join sections, or a crew report needs the estimator's verdict."""
 
 

@@ -19,6 +19,7 @@ from gridtwin.topology.connectivity import (
     FRESH,
     NO_REPORT,
     REQUIRED,
+    UNREPORTED,
     USEFUL,
     choose_mains,
     classify_bays,
@@ -121,7 +122,7 @@ def _expand_group(
     need = _SUSPECT if has_unexplained_readings(group, reduced) else need
     # The estimator would not know more about a group whose gateway is silent, or has restarted with open statuses.
     is_silent = not has_report and get_voltage_age(group, readings.quantities) > MAX_LATENESS_US
-    return min(need, USEFUL) if is_silent or not has_closing else need
+    return min(need, USEFUL if is_silent or not has_closing else UNREPORTED if unknown_count else _SUSPECT)
 
 
 @compile_helper

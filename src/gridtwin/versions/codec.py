@@ -57,7 +57,7 @@ class Shape(NamedTuple):
         return self.bus_count * len(BUS_COLUMNS) + self.branch_count * len(BRANCH_COLUMNS)
 
     @property
-    def template_size(self) -> int:
+    def table_size(self) -> int:
         """The number of integers that precede the settings in a dense image."""
         return (
             self.cell_count * kernels.ANALOG_FIELD_COUNT
@@ -66,8 +66,13 @@ class Shape(NamedTuple):
         )
 
     @property
+    def template_size(self) -> int:
+        """A template lacks the values, the sigma codes and the two times of each breaker."""
+        return self.table_size - 2 * (self.cell_count + self.breaker_count)
+
+    @property
     def setting_start(self) -> int:
-        return self.template_size if self.source_count is None else 2 * (self.source_count + self.breaker_count)
+        return self.table_size if self.source_count is None else 2 * (self.source_count + self.breaker_count)
 
     @property
     def image_size(self) -> int:
@@ -115,9 +120,10 @@ def encode_keyframe(state: State, base_mva: float, is_sparse: bool = False) -> t
         return Keyframe(shape, image, _NO_LINKS, _NO_LINKS), _pack(shape, image, _NO_BASE)
     template, positions = np.zeros(shape.template_size, np.int32), _quantize_positions(state, shape)[0]
     links = sparse_kernels.link_cells(state.buses, state.branches, get_scales(shape.power_exponent), template)
-    positions[kernels.ENERGIZED_FIELD_COUNT * shape.bus_count :][: 2 * shape.breaker_count] = 0
-    template[len(template) - len(positions) :] = positions.clip(max=np.iinfo(np.int32).max)
-    shape = shape._replace(source_count=int(np.abs(links).max(initial=0)))
+    first = kernels.ENERGIZED_FIELD_COUNT * shape.bus_count
+    template[shape.cell_count :][:first] = positions[:first].clip(max=np.iinfo(np.int32).max)
+    template[shape.cell_count + first :] = positions[first + 2 * shape.breaker_count :]
+    shape = shape._replace(source_count=int(links.max(initial=0)))
     image = _quantize_sparse(state, shape, template, links)[0][: shape.image_size]
     tail = np.concatenate([template, np.diff(links, prepend=0)], dtype=np.int64)
     return Keyframe(shape, image, template, links), _pack(shape, image, _NO_BASE, tail)
@@ -190,7 +196,7 @@ def _quantize_positions(state: State, shape: Shape) -> tuple[Int64Array, Int64Ar
     dense = shape._replace(source_count=None)
     analog_size = dense.cell_count * kernels.ANALOG_FIELD_COUNT
     image = _quantize(replace(state, buses=state.buses[:0], branches=state.branches[:0]), dense, analog_size)
-    return image[: dense.template_size - analog_size], image[dense.template_size - analog_size :]
+    return image[: dense.table_size - analog_size], image[dense.table_size - analog_size :]
 
 
 def _split_sparse_image(shape: Shape, image: Int64Array) -> tuple[Int64Array, Int64Array]:
@@ -214,10 +220,12 @@ def _quantize_sparse(
 
 def _expand_image(keyframe: Keyframe, sparse: Int64Array, patches: Int64Array) -> Int64Array:
     shape, middle = keyframe.shape, keyframe.shape.bus_count * len(BUS_COLUMNS)
-    image = np.empty(shape.template_size + len(sparse) - shape.setting_start, np.int64)
-    image[shape.template_size :] = sparse[shape.setting_start :]
+    image = np.empty(shape.table_size + len(sparse) - shape.setting_start, np.int64)
+    image[shape.table_size :] = sparse[shape.setting_start :]
     tables = keyframe.template, keyframe.links[:middle], keyframe.links[middle:], shape.bus_count
-    if not sparse_kernels.expand_image(*tables, *_split_sparse_image(shape, sparse), patches, image):
+    if not sparse_kernels.expand_image(
+        *tables, *_split_sparse_image(shape, sparse), patches, image[: shape.table_size]
+    ):
         raise InvalidInputError(f"encoded area state has a patch outside the image of {shape}")
     return image
 

@@ -28,12 +28,12 @@ def _link_table(
 ) -> None:
     """`slots` is a hash table of rows of `keys`. Row 0 has the number of sources, and each other their two numbers."""
     row_count, column_count = table.shape
-    count, mask, source_count = row_count * column_count, np.uint64(len(slots) - 1), int(keys[0, 0])
+    mask, source_count = np.uint64(len(slots) - 1), int(keys[0, 0])
     for column in range(column_count):
         for row in range(row_count):
             item, index = table[row, column], column * row_count + row
             steps, sigma_steps = item["value"] * scales[column], item["sigma"] * scales[column]
-            template[2 * count + index] = status = quantize_cell(item, scales[column])[2]
+            template[index] = status = quantize_cell(item, scales[column])[2]
             if status & 3 == 0 or (steps == 0 and sigma_steps == 0):
                 continue
             bits = np.float64(abs(steps) + sigma_steps).view(np.uint64)
@@ -56,8 +56,7 @@ def link_cells(buses: RecordArray, branches: RecordArray, scales: FloatArray, te
     links, slots, keys = np.zeros(cell_count, np.int32), np.zeros(slot_count, np.int32), np.empty((cell_count + 1, 2))
     keys[0, 0] = 0
     _link_table(buses, scales[: buses.shape[1]], template, links, slots, keys)
-    branch_template = template[ANALOG_FIELD_COUNT * buses.size :]
-    _link_table(branches, scales[buses.shape[1] :], branch_template, links[buses.size :], slots, keys)
+    _link_table(branches, scales[buses.shape[1] :], template[buses.size :], links[buses.size :], slots, keys)
     return links
 
 
@@ -81,14 +80,17 @@ def _encode_table(
     patches: Int64Array,
     sizes: tuple[int, int],
 ) -> tuple[int, int]:
-    """`keys` has the numbers of each source. `sizes`, like the result, counts the sources and the patches' integers."""
+    """`offset` is the table's in the dense image, and `keys` has the numbers of each source.
+
+    `sizes`, like the result, counts the sources and the integers of the patches.
+    """
     row_count, column_count = table.shape
     count, (source_count, size) = row_count * column_count, sizes
     for column in range(column_count):
         scale = scales[column]
         for row in range(row_count):
             item, cell = table[np.uint64(row), np.uint64(column)], column * row_count + row
-            link, expected_status = links[np.uint64(cell)], template[np.uint64(offset + 2 * count + cell)]
+            link, expected_status = links[np.uint64(cell)], template[np.uint64(cell)]
             source, sign = np.uint64(abs(link)), 1 if link >= 0 else -1
             steps, sigma_steps = item["value"] * scale, item["sigma"] * scale
             is_repeated = (sign * steps == keys[source, 0]) & (sigma_steps == keys[source, 1])
@@ -108,6 +110,13 @@ def _encode_table(
     return source_count, size
 
 
+@compile_leaf_kernel
+def _patch_integers(values: Int64Array, template: IndexArray, offset: int, patches: Int64Array, size: int) -> int:
+    for index in range(len(values)):
+        size = _add_patch(patches, size, offset + index, values[index], template[index])
+    return size
+
+
 @compile_kernel
 def encode_state(
     buses: RecordArray,
@@ -123,17 +132,16 @@ def encode_state(
 
     `positions` is the part of the dense image that has the energization and the breakers.
     """
-    keys, patches = np.full((sources.shape[1] + 1, 2), np.nan), np.empty(2 * len(template), np.int64)
-    keys[0] = 0.0
-    column_count, offset = buses.shape[1], ANALOG_FIELD_COUNT * buses.size
-    sizes = _encode_table(buses, scales[:column_count], template, 0, links, sources, keys, patches, (0, 0))
-    branch_scales, branch_links = scales[column_count:], links[buses.size :]
-    size = _encode_table(branches, branch_scales, template, offset, branch_links, sources, keys, patches, sizes)[1]
+    keys = np.full((sources.shape[1] + 1, 2), np.nan)
+    keys[0], patches = 0.0, np.empty(2 * (ANALOG_FIELD_COUNT * len(links) + len(positions)), np.int64)
+    split, offset = buses.shape[1], ANALOG_FIELD_COUNT * buses.size
+    sizes = _encode_table(buses, scales[:split], template, 0, links, sources, keys, patches, (0, 0))
+    branch_tables = template[buses.size :], offset, links[buses.size :]
+    size = _encode_table(branches, scales[split:], *branch_tables, sources, keys, patches, sizes)[1]
     offset, first, count = ANALOG_FIELD_COUNT * len(links), ENERGIZED_FIELD_COUNT * len(buses), times.shape[1]
-    for start, stop in ((0, first), (first + 2 * count, len(positions))):
-        for index in range(np.uint64(start), np.uint64(stop)):
-            if positions[index] != template[np.uint64(offset) + index]:
-                size = _add_patch(patches, size, offset + int(np.int64(index)), positions[index], positions[index] + 1)
+    size = _patch_integers(positions[:first], template[len(links) :], offset, patches, size)
+    start = first + 2 * count
+    size = _patch_integers(positions[start:], template[len(links) + first :], offset + start, patches, size)
     for row in range(count):
         # For a periodic sensor, this sum is nearly the as-of time, and so the same in every row.
         times[0, row] = positions[first + row]
@@ -144,14 +152,19 @@ def encode_state(
 
 
 @compile_leaf_kernel
-def _expand_table(links: IndexArray, sources: Int64Array, image: Int64Array) -> None:
-    count = np.uint64(len(links))
+def _expand_table(template: IndexArray, links: IndexArray, sources: Int64Array, image: Int64Array) -> None:
+    count = len(links)
     for cell in range(count):
         link = links[cell]
-        if link:
-            source = np.uint64(abs(link) - 1)
-            image[cell] = sources[0, source] if link > 0 else -sources[0, source]
-            image[count + cell] = sources[1, source]
+        value, code = (sources[0, abs(link) - 1], sources[1, abs(link) - 1]) if link else (0, 0)
+        image[cell] = value if link > 0 else -value
+        image[np.uint64(count + cell)], image[np.uint64(2 * count + cell)] = code, template[cell]
+
+
+@compile_leaf_kernel
+def _copy_integers(source: IndexArray, target: Int64Array) -> None:
+    for index in range(len(source)):
+        target[index] = source[index]
 
 
 @compile_leaf_kernel
@@ -165,19 +178,20 @@ def expand_image(
     patches: Int64Array,
     image: Int64Array,
 ) -> bool:
-    """Write the dense image up to its settings. Return whether every patch is inside it."""
-    for index in range(np.uint64(len(template))):
-        image[index] = template[index]
-    _expand_table(bus_links, sources, image)
-    _expand_table(branch_links, sources, image[ANALOG_FIELD_COUNT * len(bus_links) :])
-    first = ANALOG_FIELD_COUNT * (len(bus_links) + len(branch_links)) + ENERGIZED_FIELD_COUNT * bus_count
-    for row in range(times.shape[1]):
+    """Fill `image`, the dense one up to its settings. Return whether every patch is inside it."""
+    _expand_table(template, bus_links, sources, image)
+    _expand_table(template[len(bus_links) :], branch_links, sources, image[ANALOG_FIELD_COUNT * len(bus_links) :])
+    cell_count, energized_size = len(bus_links) + len(branch_links), ENERGIZED_FIELD_COUNT * bus_count
+    first, count = ANALOG_FIELD_COUNT * cell_count + energized_size, times.shape[1]
+    _copy_integers(template[cell_count : cell_count + energized_size], image[first - energized_size :])
+    _copy_integers(template[cell_count + energized_size :], image[first + 2 * count :])
+    for row in range(count):
         image[first + row] = times[0, row]
-        image[first + times.shape[1] + row] = times[1, row] - times[0, row] // _MS_PER_AGE_STEP
+        image[first + count + row] = times[1, row] - times[0, row] // _MS_PER_AGE_STEP
     target = 0
     for patch in range(len(patches) // 2):
         target += patches[2 * patch]
-        if not 0 <= target < len(template):
+        if not 0 <= target < len(image):
             return False
         image[target] = patches[2 * patch + 1]
     return True
