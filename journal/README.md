@@ -103,6 +103,8 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [past-states](past-states.md) | Revising a published version |
 | [what-if](what-if.md) | Base case, unknown inputs and solver |
 | [what-if-speed](what-if-speed.md) | Hints for variants, a regional solver that lost, and why long cascades miss 3 s |
+| [contingencies](contingencies.md) | N-1: eight outages on one factor, its accuracy, and runs without a leader |
+| [switching-orders](switching-orders.md) | Judging disconnectors and unknown positions step by step |
 | [unit-statuses](unit-statuses.md) | One status for each generator in a what-if |
 | [alarms](alarms.md) | One durable list. Its rule for recurrences is **amended** by unacknowledged-alarms. |
 | [unacknowledged-alarms](unacknowledged-alarms.md) | No alarm closes unseen; gaps in the evaluation |

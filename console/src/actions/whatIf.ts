@@ -59,8 +59,15 @@ function followJob(store: Store, start: (api: Api) => Promise<Job>, stepCount: n
   });
 }
 
-export function runWhatIf(store: Store, version: number, mode: Job["mode"], actions: Action[]): void {
-  followJob(store, (api) => api.sendJson("POST", "/v1/what-ifs", { version, mode, actions }), 1);
+export function runWhatIf(
+  store: Store,
+  version: number,
+  mode: Job["mode"],
+  actions: Action[],
+  hasAllVariants?: true,
+): void {
+  const request = { version, mode, actions, all_variants: hasAllVariants };
+  followJob(store, (api) => api.sendJson("POST", "/v1/what-ifs", request), 1);
 }
 
 export function showSimulation(store: Store, id: string, stepCount: number): void {

@@ -70,8 +70,9 @@ export interface Result {
   outcome_range: {
     min_lost_mw: number;
     max_lost_mw: number;
-    variants: { description: string; lost_mw: number | null; violations?: LimitViolation[] }[];
+    variants: { description: string; lost_mw: number | null; violations?: LimitViolation[]; is_stopped?: boolean }[];
   } | null;
+  is_range_incomplete?: boolean;
   cannot_answer: string | null;
 }
 

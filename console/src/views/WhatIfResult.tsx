@@ -1,7 +1,7 @@
 /** A what-if's result: its outcome, its steps and what it had to assume. */
 
 import type { ComponentChildren } from "preact";
-import { showStep } from "../actions/whatIf";
+import { runWhatIf, showStep } from "../actions/whatIf";
 import type { ElementKind, GridModel } from "../data/model";
 import type { Action, LimitViolation, Result, Simulation, Step } from "../data/simulation";
 import { formatCode, formatCount, formatDuration, formatNumber } from "../format";
@@ -107,9 +107,9 @@ function OutcomeRange({ store, range }: { store: Store; range: NonNullable<Resul
     <details class={isWide || hasViolations ? "callout warning" : "callout"}>
       <summary>{`With other values for the uncertain inputs, ${loss} of load is lost${hasViolations ? ", and more limits are violated" : ""}.`}</summary>
       <ul>
-        {variants.map(({ description, lost_mw, violations }) => (
+        {variants.map(({ description, lost_mw, violations, is_stopped }) => (
           <li>
-            {`${description}: ${lost_mw === null ? "no solution" : formatPower(lost_mw)}`}
+            {`${description}: ${lost_mw === null ? "no solution" : `${is_stopped ? "at least " : ""}${formatPower(lost_mw)}`}`}
             <List items={violations ?? []} limit={3}>
               {(violation) => <ViolationRow store={store} violation={violation} />}
             </List>
@@ -160,6 +160,11 @@ function OutcomeSection({ store, simulation: { job, actions, result } }: { store
       {result.warnings.map((warning) => (
         <p class="callout warning">{warning}</p>
       ))}
+      {result.is_range_incomplete && store.canOperate && (
+        <button type="button" onClick={() => runWhatIf(store, job.version, job.mode, job.actions, true)}>
+          Run all variants (slow)
+        </button>
+      )}
       <details>
         <summary>{`Assumptions about unknown inputs: ${formatCount(result.assumptions.length)}`}</summary>
         <ul>

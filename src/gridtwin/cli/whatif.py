@@ -37,6 +37,9 @@ def run_what_if(
     lose_substation: Annotated[list[str] | None, typer.Option(metavar="NAME", help="Can be repeated.")] = None,
     version: Annotated[int | None, typer.Option(help="A stored version; by default the latest.")] = None,
     dc: Annotated[bool, typer.Option("--dc", help="Use the faster DC approximation.")] = False,
+    all_variants: Annotated[
+        bool, typer.Option("--all-variants", help="Also vary a long cascade, which is slow.")
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Simulate what fails next, and who loses power, after the given actions."""
@@ -55,7 +58,9 @@ def run_what_if(
             info = await client.get_version((await client.get_status([0])).version if version is None else version)
             model = await client.get_model(info.model_hash)
             actions = [_create_action(model, name, text) for name, items in texts.items() for text in items or ()]
-            job = await client.submit_what_if(actions, version=info.version, mode="dc" if dc else "ac")
+            job = await client.submit_what_if(
+                actions, version=info.version, mode="dc" if dc else "ac", all_variants=all_variants
+            )
             return await client.wait_for_what_if(
                 job, lambda job: typer.echo(f"{job.id}: {job.status}, {job.step_count} steps", err=True)
             )
@@ -150,7 +155,9 @@ def _format_lost_generator(unit: LostGenerator) -> str:
 
 
 def _format_variant(variant: Variant) -> str:
-    loss = "no solution" if variant.lost_mw is None else f"{variant.lost_mw:.1f} MW lost"
+    loss = (
+        "no solution" if variant.lost_mw is None else f"{'at least ' * variant.is_stopped}{variant.lost_mw:.1f} MW lost"
+    )
     violations = [_format_violation("also", item) for item in variant.violations[:MAX_VARIANT_VIOLATION_COUNT]]
     return f"  With {variant.description}: {'; '.join([loss, *violations])}"
 

@@ -15,11 +15,12 @@ QUEUED_WAIT_S = 5.0
 
 class WhatIfClient(CentreRouter):
     async def submit_what_if(
-        self, actions: Sequence[Action], *, version: int | None = None, mode: Mode = "ac"
+        self, actions: Sequence[Action], *, version: int | None = None, mode: Mode = "ac", all_variants: bool = False
     ) -> WhatIfJob:
         """Start a job on `version`, by default the latest. Requires the operator role."""
         client = await self._select_client(version)
-        response = await client.request("POST", "/v1/what-ifs", body=WhatIfRequest(list(actions), version, mode))
+        request = WhatIfRequest(list(actions), version, mode, all_variants or msgspec.UNSET)
+        response = await client.request("POST", "/v1/what-ifs", body=request)
         return msgspec.json.decode(response.body, type=WhatIfJob)
 
     async def get_what_if(self, job_id: str, *, wait_s: float = 0.0) -> WhatIfJob:
@@ -39,11 +40,12 @@ class WhatIfClient(CentreRouter):
         return job
 
     async def run_what_if(
-        self, actions: Sequence[Action], *, version: int | None = None, mode: Mode = "ac"
+        self, actions: Sequence[Action], *, version: int | None = None, mode: Mode = "ac", all_variants: bool = False
     ) -> WhatIfJob:
         """Submit a job and return it once it is done, failed or cancelled."""
         client = await self._select_client(version)
-        return await client.wait_for_what_if(await client.submit_what_if(actions, version=version, mode=mode))
+        job = await client.submit_what_if(actions, version=version, mode=mode, all_variants=all_variants)
+        return await client.wait_for_what_if(job)
 
 
 def _get_path(job_id: str) -> str:

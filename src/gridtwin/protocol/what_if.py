@@ -26,6 +26,8 @@ class WhatIfRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     version: int | None = None
     """By default the latest. Name it to make a retried request run on the same version."""
     mode: Mode = "ac"
+    all_variants: bool | msgspec.UnsetType = msgspec.UNSET
+    """Run every variant to its end, however long the cascade is."""
 
     def compute_id(self) -> str:
         return hashlib.sha256(msgspec.json.encode(self)).hexdigest()[:32]
@@ -180,6 +182,8 @@ class Variant(msgspec.Struct):
     """The number of branches that protection opened."""
     violations: list[LimitViolation] = []
     """Its new or worse violations that the main result lacks, at most 100."""
+    is_stopped: bool = False
+    """It had reached its step limit, so `lost_mw` is a lower bound."""
 
 
 class OutcomeRange(msgspec.Struct):
@@ -229,7 +233,9 @@ class WhatIfResult(msgspec.Struct, kw_only=True):
     assumed_outputs: list[AssumedOutput] = []
     assumed_settings: list[AssumedSetting] = []
     outcome_range: OutcomeRange | None = None
-    """None with `cannot_answer`, and in a result of a release before 0.5 whose variants agreed."""
+    """None with `cannot_answer`, without the variants, and in a result before release 0.5 whose variants agreed."""
+    is_range_incomplete: bool = False
+    """The variants were omitted, or one was stopped. A request with `all_variants` completes them."""
     warnings: list[str] = []
 
 

@@ -1,0 +1,81 @@
+# N-1
+
+One what-if for each of the 53,904 outages of the 38,000-bus grid would take hours, and its first step alone about an hour. The goal was 120 s on 8 cores (18 ms each),
+three times the speed of lightsim2grid, and the findings of a full Newton solution. Times are CPU times on a machine with a load of 30 to 45 on 32 cores.
+
+## Options
+
+| Design | ms for each outage | Verdict |
+|---|---|---|
+| Linear screening, and AC for what it flags (prototype, 25,000 buses) | 0.35 | It missed 20 of 89 overloads. Not even used for the order: the largest flows first is enough. |
+| The what-if's first step | 20 at 10,000 buses, 68 at 38,000 | The fallback |
+| 16 outages at once on SuperLU's factor, with four extra solutions each for the correction (prototype) | 12.5 at 25,000 | No reactive limits, generators or splits |
+| One outage at a time in its region of the elimination tree | Not built; 2.5 at 38,000 by count | Heuristics decide the region, and small grids gain nothing |
+| **Eight outages in the lanes of one vector, with mid-compensation** | 2.7 at 38,000 | Chosen |
+
+A pass over the grid is bound by reading the matrices, so eight right-hand sides cost little more than one. Numba does not reliably vectorize an inner loop of
+eight, so `lanes.py` adds a vector type. By count, an iteration of a batch moves about 45 MB, and a batch takes 3.8 iterations and one check: 12 ms at 19 GB/s, against 21 measured.
+
+**Mid-compensation** applies the low-rank correction between the forward and the backward pass. A unit vector touches only its path in the elimination tree (354 nodes at most), so the
+correction costs no solution of its own. One mechanism covers every change:
+
+| Change | Slots |
+|---|---|
+| A branch is lost | The angles and magnitudes of its ends |
+| It splits the grid | The same, but the dead end keeps its derivatives, so the dead part follows without feedback and the matrix stays regular |
+| A generator reaches or leaves a reactive limit | Its magnitude. Freeing it subtracts the stiffness that held it, so that is 1e11 instead of the what-if's 1e14, which would leave no digits. |
+| The slack | The reference's angle, with the shares as its column |
+
+Closed couplers become reactances of 1e-6 pu, so their flows and outages need no code. The setpoints take their voltage drops, which keeps the published split of Q between coupled units.
+The rules for dispatch and reactive limits are kernels that both solvers call (`generator_rules.py`).
+
+All lanes iterate until the last has converged: 7.6 iterations for a mean of 5.1 on ACTIVSg2000, and 3.8 for 3.1 at 38,000 buses. Refilling lanes would gain that ratio at most.
+
+## Speed
+
+`python -m benchmarks.measure_contingencies time CASE`, three alternating runs on one core. lightsim2grid 1.3.2 (`NRSing_KLU`) solves a sample of 500 branches without reactive limits, and skips those that split the grid.
+Ours are all outages, with the base case and the rows.
+
+| ms for each outage | lightsim2grid | gridtwin | Ratio, worst run | Without reactive limits | By the fallback |
+|---|---|---|---|---|---|
+| ACTIVSg2000 | 6.0 to 6.1 | 0.36 to 0.41 | 15.0 | 0.30 to 0.34 | 9 of 3,638 |
+| case9241pegase | 14.5 to 14.8 | 1.6 | 9.2 | 1.3 | 89 of 17,494 |
+| ACTIVSg10k | 17.2 to 17.9 | 2.6 | 6.7 | 1.1 | 71 of 14,643 |
+| 38,000 synthetic buses, every eighth batch | | 2.7 | | | 6 of 6,744 |
+
+## Accuracy
+
+`python -m benchmarks.measure_contingencies verify CASE FILE` compares every outage with lightsim2grid's full Newton method, inside a loop for exact reactive limits that shares no code with ours.
+
+| | Outages | Overloads found | Voltage violations found | Largest difference of a loading, points | Of a voltage, pu |
+|---|---|---|---|---|---|
+| ACTIVSg2000 | 3,638 | 4 of 4 | 3 of 3 | 0.24 | 0.0004 |
+| case9241pegase | 17,494 | 753 of 753 | 5,259 of 5,262 | 0.06 | 0.0002 |
+| ACTIVSg10k | 14,643 | 10 of 10 | 305 of 305 | 0.20 | 0.0003 |
+
+The three that are missed are at 0.89999 pu. The violations of pegase's base case are not counted. Both programs find no solution for 19 outages of pegase and 6 of ACTIVSg10k.
+For 6 more of ACTIVSg10k only the reference finds none; ours meet the true mismatch within the limits, and four of them are violations.
+
+What the comparison found, which the comparison of our two solvers had not:
+
+- The model's base case was given NaN + 0j as its published flows, so every reactive flow became an offset. Both solvers agreed on voltages that were up to 0.3 pu wrong.
+- Without reactive limits in the base case, 1,218 of ACTIVSg10k's units are outside them, and 18 branches are overloaded. With them, none is.
+- Three outages that cut off a few MW with a small unit had "no solution", which hid the rest of the grid. Such a part is now lost.
+- Three had "no solution" because a unit was at the wrong limit, and had to be released first. The first step of a what-if now tries that too.
+
+The finer tolerances for reactive limits cost time on ACTIVSg10k, where 1,350 units are at a limit and many switch: 905 outages exceeded 128 slots, and the mean was 3.3 ms. Not releasing a unit without a range,
+320 slots and vectorized products of paths brought it to the figure above.
+
+## Decisions about the answer
+
+- An outage that keeps a violation of the base case is not `secure`, although that makes every row of pegase a `violation`. A row with "secure" and 150% contradicts itself. `finding` tells what the outage adds.
+- Lost load is a violation, but raises no alarm: a fifth of the outages cut off a radial load.
+- An alarm belongs to the element at risk, not to the outage, since hundreds of outages can overload one branch that is at 99%.
+- The Python client of 0.4.0 refuses a whole alarm list with an unknown kind. Reusing `overload` would have shown a simulation as a fact. So the API omits the new kind for that client's `User-Agent`, and none is raised while an API node has another release.
+
+## On the cluster
+
+Shares are deterministic, so nobody assigns them. Each node takes those of its rank, then the others' from the end, and pulls its peers' results twice a second. Claims in etcd
+would have cost a commit for each share, and a lease's timeout after a failure; the price here is at most one share solved twice by each node. Results are not stored, because a small grid would write one every 5 s, and they can be recomputed.
+
+The solver is a child process. A thread at idle priority would hold the GIL while it waits for a core, and stall the what-ifs.
