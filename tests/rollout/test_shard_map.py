@@ -149,13 +149,15 @@ def test_a_backfill_has_each_batch_of_the_moving_areas_in_entries_of_a_short_spa
         assert (copy.min_event_us, copy.max_event_us) == (copied_us.min(), copied_us.max())
 
 
-def test_gateways_leave_gradually_and_one_that_returns_stays_ever_longer():
+def test_gateways_are_invited_gradually_and_one_that_returns_stays_ever_longer():
     departures = Departures()
-    departures.set_connected_keys(range(30))
-    assert [len(departures.select_due(0.0)) for _ in range(3)] == [25, 5, 0]
-    for start_s, end_s in ((0.0, 10.0), (10.0, 30.0), (30.0, 70.0)):
+    departures.set_connected_keys(range(300), 0.0)
+    assert [len(departures.take_due_steps(time_s)) for time_s in (0.245, 0.495)] == [25, 25]
+    departures.set_connected_keys([], 0.0)
+    for start_s, end_s in ((0, 10), (20, 40), (50, 90)):
         assert [departures.accept_hello(7, start_s) for _ in range(3)] == [False, True, True]
-        assert (departures.select_due(end_s - 1), departures.select_due(end_s)) == ([], [7])
+        steps = [departures.take_due_steps(end_s + offset_s) for offset_s in range(-1, 12)]
+        assert steps == [[], *[[(7, False)]] * 10, [(7, True)], []]
 
 
 def create_cuts(shards=()):

@@ -4,6 +4,7 @@ The active model holds all of its state, so it can be interrupted anywhere and r
 """
 
 import asyncio
+import time
 import types
 from collections.abc import Callable, Mapping
 from dataclasses import replace
@@ -81,8 +82,10 @@ class AreaMove:
         self._report_progress("Step 2 of 3: copying their recent readings and their overrides")
         request = BackfillAreas(system.content_hash, max(head.as_of_us, shard_map.last_start_us))
         sources = {shard_map.area_shards[area] for area in moves}
+        start_s = time.monotonic()
         sizes = await asyncio.gather(*(self._backfill_from_shard(shard, request) for shard in sources))
-        self._report_progress(f"Step 3 of 3: {sum(sizes) / 1e6:.1f} MB are copied; switching to the new shards")
+        self._report_progress(f"Copied {sum(sizes) / 1e6:.1f} MB in {time.monotonic() - start_s:.1f} s")
+        self._report_progress("Step 3 of 3: switching to the new shards")
         await self._apply_map(head, system, shard_map.finish_moves(request.start_us), request.start_us)
 
     def _create_rollout(self) -> ModelRollout:

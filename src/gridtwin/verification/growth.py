@@ -13,6 +13,7 @@ from pathlib import Path
 
 from gridtwin.client.operator import OperatorClient
 from gridtwin.cluster.kernels import ProgressCallback
+from gridtwin.cluster.node_list import REMOVAL_DELAY_S
 from gridtwin.cluster.supervisor import Supervisor
 from gridtwin.errors import GridtwinError
 from gridtwin.model.times import get_system_time_us
@@ -25,6 +26,7 @@ from gridtwin.verification.model_changes import ModelChanger
 
 MOVE_STEPS = ("Stored model", "is active", "Step 2", "Step 3", "Stored model")
 """The lines of output at which successive runs of `shards balance` are killed."""
+POLL_INTERVAL_S = 0.2
 MEASURE_OPTIONS = ("--measure-s", "2")
 
 
@@ -78,14 +80,21 @@ class ClusterGrower(ModelChanger):
         if spec.kills_at_each_step:
             await self._kill_at_each_step(client)
         with self._measure_step("balance"):
-            await self._run_command("shards", "balance", *MEASURE_OPTIONS)
+            self._findings.add_note(await self._run_command("shards", "balance", *MEASURE_OPTIONS))
         await self._record_answers(client, self._area)
         if spec.removes_host:
             with self._measure_step("removal"):
+                stopping = asyncio.create_task(self._stop_removed_nodes(hosts[0]))
                 await self._run_command("cluster", "remove-host", hosts[0])
-            names = [node.name for node in self._supervisor.nodes if node.host == hosts[0]]
-            await asyncio.to_thread(self._supervisor.processes.stop, names)
-        self._findings.add_note(await self._run_command("shards", "list", *MEASURE_OPTIONS))
+                await stopping
+
+    async def _stop_removed_nodes(self, host: str) -> None:
+        """They share the administrator's file, in which they would not find themselves at their next start."""
+        while any(node.host == host for node in load_config(self._config_path).nodes):
+            await asyncio.sleep(POLL_INTERVAL_S)
+        await asyncio.sleep(REMOVAL_DELAY_S)
+        names = [node.name for node in self._supervisor.nodes if node.host == host]
+        await asyncio.to_thread(self._supervisor.processes.stop, names)
 
     async def _kill_at_each_step(self, client: OperatorClient) -> None:
         """With the command, one replica of a source and one of a target are killed, and start again."""
