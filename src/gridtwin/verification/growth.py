@@ -80,7 +80,10 @@ class ClusterGrower(ModelChanger):
         if spec.kills_at_each_step:
             await self._kill_at_each_step(client)
         with self._measure_step("balance"):
-            self._findings.add_note(await self._run_command("shards", "balance", *MEASURE_OPTIONS))
+            output = await self._run_command("shards", "balance", *MEASURE_OPTIONS)
+        for size_mb, duration_s in re.findall(r"Copied (\S+) MB in (\S+) s", output):
+            self._findings.add_sum("growth_backfill_mb", float(size_mb))
+            self._findings.add_sum("growth_backfill_s", float(duration_s))
         await self._record_answers(client, self._area)
         if spec.removes_host:
             with self._measure_step("removal"):
