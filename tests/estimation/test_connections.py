@@ -28,6 +28,7 @@ from benchmarks.outside.cases import create_field, judge_states, replay_field
         pytest.param("wrong_connection", 204, id="a line whose real end is next to the blamed gateway"),
         pytest.param("capacitor_bypass", 102, id="a gross impedance error that fits as a load"),
         pytest.param("capacitor_bypass", 209, id="a gross impedance error that fits as another in series"),
+        pytest.param("capacitor_bypass", 420005, id="an impedance whose loop only another area's region contains"),
         pytest.param("busbar_split", 313, id="a split busbar that fits as a gross impedance error"),
         pytest.param("busbar_split", 111, id="a split busbar that fits as one impedance"),
         pytest.param("busbar_split", 100, id="a split busbar that fits as its unresponsive gateway"),

@@ -3,10 +3,14 @@
 import numpy as np
 import pytest
 
+from benchmarks.replay.instances import replay_instance
+from benchmarks.replay.pipeline import START_US, PipelineOptions
 from gridtwin.estimation.boundary.blocks import BoundaryBlock
 from gridtwin.estimation.boundary.influence import measure_influence
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.network.layout import MODE_SERIES
+from gridtwin.model.state import Reason
+from gridtwin.simulator.instances import NETWORKS, InstanceSpace, create_instance
 from tests.estimation.support import (
     assert_power_balances,
     assert_ties_agree,
@@ -60,3 +64,13 @@ def test_a_poor_linearization_point_inside_an_area_costs_neither_a_round_nor_cov
     assert get_errors(case, state).max() < 5
     assert_power_balances(system, state)
     assert_ties_agree(system, state)
+
+
+async def test_no_zero_injection_is_withheld_for_the_error_of_one_iteration():
+    counts, instance = [], create_instance(460111, START_US, InstanceSpace(networks=NETWORKS["held_out"]))
+
+    def count_unconverged_buses(_pipeline, sample, _frames):
+        counts.append(np.count_nonzero(sample.state.buses["reason"][:, 0] == Reason.NOT_CONVERGED))
+
+    await replay_instance(instance, PipelineOptions(100.0, keeps_entries=True), count_unconverged_buses)
+    assert not any(counts[-60:])

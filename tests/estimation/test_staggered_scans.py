@@ -16,7 +16,7 @@ def create_staggered_timeline(seed):
     return timeline
 
 
-@pytest.mark.parametrize("seed", [10, 15, 18])
+@pytest.mark.parametrize("seed", range(20))
 def test_the_first_scan_after_a_load_step_is_not_listed_as_rejected(seed):
     timeline = create_staggered_timeline(seed)
     timeline.change_load(5, 30)

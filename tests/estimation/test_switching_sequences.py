@@ -178,3 +178,11 @@ def test_a_load_step_in_a_restored_part_reaches_older_scans_of_its_supply(area_c
     state = timeline.advance(7.5)
     assert list_false_values(timeline) == []
     assert timeline.list_rejected_sensors(state) == []
+
+
+@pytest.mark.parametrize("area_count", [1, 4])
+def test_an_opening_that_two_gateways_report_is_observed_before_the_next_scan(area_count):
+    timeline = Timeline(create_ring_system(area_count, scanned_buses=LOADS))
+    timeline.advance(1)
+    timeline.switch_branch(FEEDER_ID, False)
+    assert (timeline.advance(2).breakers["label"] == Label.OBSERVED).all()

@@ -179,3 +179,7 @@ def test_one_large_step_ends_a_dispute():
     timeline.filters["p10"] = lambda value: value + 20
     timeline.advance(2)
     assert not explainer.encode_disputes()
+
+
+async def test_a_step_among_deadbands_starts_the_search_that_finds_a_frozen_gateway():
+    assert_no_wrong_answers(await replay_seed(720057, FROZEN_GATEWAY))

@@ -2,7 +2,6 @@
 
 import pytest
 
-from benchmarks.outside.cases import create_field, judge_states, replay_field
 from tests.estimation.sensor_plans import create_plan_case
 from tests.estimation.support import get_coverage
 from tests.estimation.test_sigma_coverage import measure_three_sigma_fraction
@@ -23,13 +22,6 @@ async def test_a_random_instance_keeps_the_coverage():
 async def test_a_frozen_gateway_gives_no_wrong_breaker():
     result = await replay_seed(720053, faults=["frozen_with_noise"], fault_counts=[1])
     assert "wrong_breaker" not in result.list_failures()
-
-
-@mark_open_bug("E7: only another area's region contains the loop that shows the wrong impedance")
-async def test_a_bypassed_capacitor_gives_no_false_value():
-    field = create_field("capacitor_bypass", 420005)
-    result, _ = judge_states("capacitor_bypass", 420005, field, *await replay_field(field))
-    assert set(result.list_failures()) <= {"coverage"}
 
 
 @mark_open_bug("E12: one relaxed branch makes all flows depend on losses, so that they are withheld")

@@ -42,7 +42,7 @@ LOW_COVERAGE = expect_failure("E11: too many values around the fault are withhel
         ("p_q_swapped", 115),
         ("vt_ratio", 8),
         pytest.param("wrong_connection", 5, marks=LOW_COVERAGE),
-        pytest.param("busbar_split", 0, marks=LOW_COVERAGE),
+        ("busbar_split", 0),
         pytest.param("busbar_split", 2, marks=LOW_COVERAGE),
         pytest.param("capacitor_bypass", 0, marks=LOW_COVERAGE),
         pytest.param("capacitor_bypass", 102, marks=LOW_COVERAGE),

@@ -219,7 +219,7 @@ class Aligner:
         discounts = compute_discounts(region, self._network, evidence, is_live, model.omitted_parts, recent)
         readings["change_variance"] += discounts
         table["aligned_value"] = readings["value"] = readings["value"] + table["shift"]
-        readings["shift_variance"] = table["shift_variance"]
+        readings["shift"], readings["shift_variance"] = table["shift"], table["shift_variance"]
         readings["variance"] += table["shift_variance"]
         readings["is_switched"], evidence.ends["is_aligned"] = ~is_usable[:, None], True
         is_open = ~steps["is_explained"] & (region_steps["end_age_us"] < oldest_us)

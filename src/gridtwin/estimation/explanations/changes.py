@@ -234,9 +234,12 @@ class Changes:
         return np.asarray((readings["is_transformed"] | readings["is_zero"]) & np.isfinite(readings["variance"]))
 
     def find_unconfirmed_operations(self) -> Int64Array:
-        """Return the ends whose breakers have operated, while no reading nearby has shown a comparable step since."""
-        region, change_ages_us = self._region, self._evidence.ends["change_age_us"][: 2 * self._region.branch_count]
+        """Return the ends that have operated, unless a comparable step nearby or a second gateway shows that."""
+        region, records = self._region, self._evidence.ends[: 2 * self._region.branch_count]
+        change_ages_us, gateways, reports = records["change_age_us"], records["gateway"], records["report"]
         ends = np.flatnonzero(change_ages_us < NO_AGE_US)
+        is_repeated = (change_ages_us[ends ^ 1] < NO_AGE_US) & (reports[ends ^ 1] == reports[ends])
+        ends = ends.compress(~(is_repeated & (gateways[ends ^ 1] != gateways[ends])))
         if len(ends) == 0:
             return ends
         elements, parts = np.nonzero(self._has_stepped)

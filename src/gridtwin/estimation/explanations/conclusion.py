@@ -115,7 +115,7 @@ def conclude_search(
     hypotheses, region = search.hypotheses, search.scorer.region
     plausible, layout, source = search.list_plausible(), region.layout, region.own
     suspected, rivals = frozenset[Hypothesis]().union(*plausible), divide_rivals(search, plausible)
-    hidden = _find_hidden_faults(search, suspected, established) | (frozen - search.best)
+    hidden = _find_hidden_faults(search, suspected | frozen, established) | (frozen - search.best)
     transformations = yield from check_transformations(search, rivals.granted | hidden)
     shared = rivals.granted | hidden | transformations.unconfirmed
     suspected |= shared
@@ -355,7 +355,9 @@ def _divide_variances(
     hypotheses, bus_count = search.hypotheses, search.scorer.region.bus_count
     lasting, obsolete = np.zeros((2, *hypotheses.gateways.shape))
     is_rejected = np.zeros(lasting.shape, np.bool_)
-    limit = search.costs[search.best] + parameters.TIE_MARGIN
+    limit, minor_limit = (
+        search.costs[search.best] + cost for cost in (parameters.TIE_MARGIN, parameters.MINOR_RIVAL_COST)
+    )
     # Of two readings that only check each other, both are listed. One that only ties with a parameter is not.
     ties = (item for item in plausible if search.costs[item] < limit)
     likeliest = search.best.union(*(item for item in ties if any(h.kind in SENSOR_KINDS for h in search.best - item)))
@@ -380,6 +382,8 @@ def _divide_variances(
             is_old = kind == Kind.FAILED_GATEWAY and hypotheses.is_gateway_excused(subject)
             is_old &= subject not in (*hypotheses.signatures.marked_gateways, *hypotheses.signatures.failed_gateways)
             is_blamed = any(item.kind in GATEWAY_KINDS and item.subject == subject for item in search.best)
+            is_likeliest = all(hypothesis in item for item in plausible if search.costs[item] < minor_limit)
+            is_blamed &= is_likeliest or kind != Kind.FAILED_GATEWAY or hypotheses.has_failure_signature(subject)
             is_faulty = kind != Kind.NOISY_GATEWAY and is_blamed and not is_old
             is_old = is_old and not hypotheses.has_reported_since_change(subject)  # Its next flush is no better.
         else:

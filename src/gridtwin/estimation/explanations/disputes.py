@@ -145,9 +145,9 @@ class DisputeTracker:
             earlier, readings = dispute.readings, hypotheses.evidence.readings[hypotheses.gateways == gateway]
             if len(earlier) != len(readings):  # The region has another size.
                 earlier = dispute.readings = readings
-            limits = parameters.STEP_SIGMAS**2 * (earlier["variance"] + readings["variance"])
-            is_raw = earlier["shift_variance"] + readings["shift_variance"] == 0
-            has_moved = np.count_nonzero(is_raw & ((readings["value"] - earlier["value"]) ** 2 > limits)) > 1
+            variances = sum(item["variance"] - item["shift_variance"] for item in (earlier, readings))
+            changes = (readings["value"] - readings["shift"]) - (earlier["value"] - earlier["shift"])
+            has_moved = np.count_nonzero(changes**2 > parameters.STEP_SIGMAS**2 * variances) > 1
             age_us = min(as_of_us - dispute.first_us, NO_AGE_US)
             if has_moved or _get_change_age(hypotheses, gateway) < age_us:
                 self._changed_at_us[gateway] = as_of_us

@@ -37,6 +37,7 @@ READING_DTYPE = np.dtype(
         ("is_switched", "?"),  # Its bus is de-energized or newly cut off, or recently was.
         ("has_unknown_shunt", "?"),  # The area sets this for an injection, as in its tables.
         ("open_step_size", "<f4"),  # What the events leave of `step_size`.
+        ("shift", "<f4"),  # The part of `value` that advancing it has added.
         ("shift_variance", "<f4"),  # The part of `variance` that advancing the value has added.
         ("change_variance", "<f4"),  # For an event since the reading whose nature is open.
         # For a P injection: the regulating capacity that generator statuses add to the model's.
@@ -77,6 +78,7 @@ END_DTYPE = np.dtype(
         ("is_aligned", "?"),  # `alignment` has accounted for what its operation did to the energized buses.
         ("has_unknown_tap", "?"),
         ("was_distrusted", "?"),  # The area's conclusion distrusts its gateway, and has not relied on this same report.
+        ("closed_age_us", "<i4"),  # Of the latest report of CLOSED; 0 if that is unknown.
         ("scan_age_us", "<i4"),  # Of a status that is older than its gateway's last report; else 0.
     ],
     align=True,
@@ -109,31 +111,32 @@ class Evidence(NamedTuple):
     """Those that a reading may precede."""
     frozen_gateways: RecordArray = np.zeros(0, "<i4")
     """The system's gateways that the area's own searches dispute."""
+    suspected_areas: RecordArray = np.zeros(0, "<i4")
+    """The other areas in which the area's latest search has found a fault, if it needed a larger region."""
 
 
-def create_evidence(bus_count: int, end_count: int, step_count: int = 0) -> Evidence:
+def create_evidence(bus_count: int, end_count: int) -> Evidence:
     return Evidence(
         np.zeros((2 * (bus_count + end_count), 2), READING_DTYPE),
         np.zeros(end_count, END_DTYPE),
         np.zeros(bus_count, np.complex128),
-        np.zeros(step_count, STEP_DTYPE),
+        np.zeros(0, STEP_DTYPE),
     )
+
+
+_EMPTY_EVIDENCE = create_evidence(0, 0)
 
 
 def encode_evidence(evidence: Evidence) -> bytes:
-    counts = np.array([len(evidence.shunts), len(evidence.ends), len(evidence.steps)], "<i8")
-    gateway_count = len(evidence.frozen_gateways).to_bytes(4, "little")
-    return b"".join([counts.tobytes(), *(table.view(np.uint8).tobytes() for table in evidence), gateway_count])
+    counts = np.array([len(table) for table in evidence], "<i8")
+    return b"".join([counts.tobytes(), *(table.view(np.uint8).tobytes() for table in evidence)])
 
 
 def decode_evidence(payload: Payload) -> Evidence:
-    evidence, offset = create_evidence(*np.frombuffer(payload, "<i8", 3).tolist()), 24
-    for table in evidence:
+    counts = np.frombuffer(payload, "<i8", len(Evidence._fields))
+    tables, offset = [], counts.nbytes
+    for count, empty in zip(counts.tolist(), _EMPTY_EVIDENCE, strict=True):
+        tables.append(table := np.empty((count, *empty.shape[1:]), empty.dtype))
         table.reshape(-1).view(np.uint8)[:] = np.frombuffer(payload, np.uint8, table.nbytes, offset)
         offset += table.nbytes
-    rest = np.frombuffer(payload, np.uint8, offset=offset).tobytes()
-    gateway_start = -4 - 4 * int.from_bytes(rest[-4:], "little")
-    return evidence._replace(
-        setting_changes=np.frombuffer(rest[:gateway_start], SETTING_CHANGE_DTYPE).copy(),
-        frozen_gateways=np.frombuffer(rest[gateway_start:-4], "<i4"),
-    )
+    return Evidence(*tables)

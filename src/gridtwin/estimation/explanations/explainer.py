@@ -17,7 +17,14 @@ from gridtwin.estimation.explanations.conflicts import find_unsearched_zeros
 from gridtwin.estimation.explanations.disputes import DisputeTracker
 from gridtwin.estimation.explanations.evidence import Evidence, create_evidence
 from gridtwin.estimation.explanations.hidden_openings import HiddenOpeningDetector
-from gridtwin.estimation.explanations.hypotheses import KNOWN_CHANGE, STATUS_KINDS, Explanation, Hypothesis, Kind
+from gridtwin.estimation.explanations.hypotheses import (
+    BRANCH_KINDS,
+    KNOWN_CHANGE,
+    STATUS_KINDS,
+    Explanation,
+    Hypothesis,
+    Kind,
+)
 from gridtwin.estimation.explanations.model_errors import LEVEL_COUNT, merge_model_costs
 from gridtwin.estimation.explanations.reductions import (
     match_values,
@@ -138,6 +145,8 @@ class Explainer:
         self._carried: tuple[int, Explanation] = 0, EMPTY
         self._established = EMPTY
         self._log, self._is_challenged, self._concluded_extent = ChallengeLog(), False, 0
+        self._suspected_areas, self._is_suspected = set[int](), False
+        """As in `Evidence`, and whether the running search's evidence lists this area so."""
         self._local_doubts = self._extra_doubts = frozenset[int]()
         """Those of the smallest region's latest conclusion, and those that a larger one has added and kept."""
         self._request, self._idle_at_us, self._is_closed_off = Urgency.NONE, 0, False
@@ -380,7 +389,8 @@ class Explainer:
         # Without a conclusion, no refresh would ever withdraw a suspicion.
         frozen_gateways = np.array([*self._disputes.disputes] if self.conclusion else [], "<i4")
         steps = verdicts.list_steps(self._tables, self._as_of_us)
-        return self._evidence._replace(steps=steps, frozen_gateways=frozen_gateways)
+        areas = np.array(sorted(self._suspected_areas), "<i4")
+        return self._evidence._replace(steps=steps, frozen_gateways=frozen_gateways, suspected_areas=areas)
 
     def start_search(self, area_evidence: Mapping[int, Evidence], is_live: bool) -> None:
         region = self._regions.get_region(self._area, self.extent)
@@ -390,7 +400,8 @@ class Explainer:
             carried = frozenset(item for item in carried if item.kind >= Kind.FAILED_GATEWAY)
             self._log = ChallengeLog()
         # Only a gateway's own area can discard its readings, but the misfit may show only in another area's region.
-        others = (area_evidence[source.area] for source in region.sources if source.area != self._area)
+        others = [area_evidence[source.area] for source in region.sources if source.area != self._area]
+        self._is_suspected = any(self._area in item.suspected_areas for item in others)
         gateways = (gateway for item in others for gateway in item.frozen_gateways.tolist())
         disputed = [gateway for gateway in gateways if gateway in own.readings["gateway"]]
 
@@ -415,7 +426,11 @@ class Explainer:
         was_rejected = np.zeros(own.readings.shape, np.bool_)
         if (previous := self.conclusion) is not None:  # A gateway's rejection says nothing about one of its sensors.
             was_rejected = previous.is_rejected & ~match_values(own.readings["gateway"], previous.distrusted_gateways)
-        return (yield from conclude_search(search, frozen, find_openings, was_rejected, self._established))
+        conclusion = yield from conclude_search(search, frozen, find_openings, was_rejected, self._established)
+        if previous is not None:  # A further change nearby makes a failed gateway look merely late.
+            is_still_discarded = np.isinf(previous.added_variances) & np.isinf(conclusion.obsolete_variances)
+            conclusion.added_variances[is_still_discarded] = np.inf
+        return conclusion
 
     def advance_search(self, budget: Budget) -> bool:
         """Continue the search while the budget lasts. Return whether it has put a new conclusion into the tables."""
@@ -432,7 +447,20 @@ class Explainer:
         self._schedule_searches(running, running.conclusion)
         self._adopt_conclusion(running.conclusion, running.search.scorer.region, running.as_of_us)
         self._adopt_alignment(running.alignment)
+        self._exchange_suspicions(running.search)
         return True
+
+    def _exchange_suspicions(self, search: Search) -> None:
+        """Only a fault's own area can correct it, but the loop that shows it may not be in its smallest region."""
+        faults = [
+            item for item in search.best if self.extent and item.kind in BRANCH_KINDS and not search.is_weak(item)
+        ]
+        bus_area = search.scorer.region.bus_area
+        self._suspected_areas = {
+            area for item in faults for area in bus_area[search.hypotheses.find_buses(item)].tolist()
+        }
+        if self._is_suspected and self.extent == 0 and not self._is_closed_off:
+            self.extent, self._request = 1, max(self._request, Urgency.PROMPT)
 
     def advance_deferred_search(self) -> bool:
         """Do one step of an unfinished search, which leaves the tables unchanged. Return False without one."""

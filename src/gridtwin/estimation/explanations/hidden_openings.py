@@ -7,7 +7,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, FloatArray, Int64Array, RecordArray
+from gridtwin.arrays import BoolArray, ByteArray, FloatArray, Int64Array, RecordArray
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.equations import OPEN_BRANCH
 from gridtwin.estimation.explanations.protection import bound_errors, find_near_branches, measure_departures
@@ -20,7 +20,8 @@ from gridtwin.estimation.explanations.region import Region
 from gridtwin.estimation.explanations.score import Analysis
 from gridtwin.estimation.explanations.search import Search
 from gridtwin.estimation.measurements.inferred_injections import BASELINE, REFERENCE, SAMPLE_DTYPE, record_injections
-from gridtwin.estimation.network.layout import Tables
+from gridtwin.estimation.network.layout import OPEN, Tables
+from gridtwin.model.frame import NO_AGE_US
 
 _NEVER_US = np.iinfo(np.int64).max
 SUSPICION_TIMEOUT_US = 3 * parameters.STEP_MEMORY_US
@@ -38,6 +39,14 @@ def _is_departure_explained(search: Search, closed: Analysis, branch: int) -> bo
     return bool(not opened.fit.is_converged or gains.sum() > parameters.RIVAL_SIGMAS**2 / 2)
 
 
+def _has_late_opening(search: Search, hop_counts: ByteArray, ages_us: Int64Array) -> BoolArray:
+    """Return which verdicts of `ages_us` lie between the two status scans of an opening within their `hop_counts`."""
+    ends, end_bus = search.scorer.evidence.ends, search.scorer.region.layout.end_bus
+    opened = np.flatnonzero((ends["report"] == OPEN) & (ends["change_age_us"] < NO_AGE_US))
+    is_between = (ends["change_age_us"][opened] < ages_us[:, None]) & (ages_us[:, None] < ends["closed_age_us"][opened])
+    return np.asarray((is_between & (hop_counts[:, end_bus[opened]] <= parameters.CLUSTER_HOP_COUNT)).any(axis=1))
+
+
 class HiddenOpeningDetector:
     """Remembers an area's earlier injections, and the buses of the branches whose opening a step has suggested."""
 
@@ -50,8 +59,8 @@ class HiddenOpeningDetector:
         """Of the latest change of a monitored injection at or beside each bus; 0 once a search has tested it."""
         self._doubted_branches: Int64Array = np.zeros(0, np.int64)
         """Those of the latest search, as indices in the system."""
-        self._invented_flow_branches: Int64Array = np.zeros(0, np.int64)
-        """Those of them whose flow matched the injections' departures from their schedules."""
+        self._invented_since_us: dict[int, int] = {}
+        """For those whose flow matched the injections' departures from their schedules: since which as-of time."""
 
     def list_suspected_buses(self, as_of_us: int) -> Int64Array:
         """The result includes the buses that await a search, since another worker would not see their steps."""
@@ -147,9 +156,12 @@ class HiddenOpeningDetector:
         is_unconfirmed &= flow_variances > parameters.SENSOR_COST * noise_variances
         # So uncertain a flow refutes no opening that the injections have shown.
         system_branches = region.ends[2 * branches] // 2
-        was_invented = was_doubted[branches] & match_values(system_branches, self._invented_flow_branches)
+        times_us = np.array([self._invented_since_us.get(item, as_of_us) for item in system_branches.tolist()])
+        was_invented = was_doubted[branches] & match_values(system_branches, [*self._invented_since_us])
+        was_invented &= ~_has_late_opening(search, hop_counts.min(axis=1), as_of_us - times_us)
         is_invented |= is_unconfirmed & is_possible & was_invented
-        self._invented_flow_branches = system_branches[is_invented]
+        times_us = np.where(was_invented, times_us, as_of_us)[is_invented]
+        self._invented_since_us = dict(zip(system_branches[is_invented].tolist(), times_us.tolist(), strict=True))
         is_unconfirmed &= find_near_branches(search, is_near)[branches]
         is_unconfirmed &= (step_hop_counts <= parameters.CLUSTER_HOP_COUNT).any(axis=1) | was_doubted[branches]
         is_doubted[branches] = is_invented | is_unconfirmed

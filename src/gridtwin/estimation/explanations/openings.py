@@ -23,7 +23,7 @@ from gridtwin.estimation.explanations.reductions import (
 )
 from gridtwin.estimation.explanations.score import Analysis
 from gridtwin.estimation.explanations.search import Search, Steps
-from gridtwin.estimation.network.layout import BOTH_CLOSED, OPEN
+from gridtwin.estimation.network.layout import BOTH_CLOSED, CLOSED, OPEN
 
 MAX_PASS_COUNT = 3
 """A branch that loses its equations can leave the flows of others undetermined."""
@@ -48,8 +48,11 @@ def find_marginal_openings(search: Search, is_near: BoolArray) -> BoolArray:
     flows = slice(2 * region.bus_count, 2 * (region.bus_count + region.branch_count))
     readings, weights = analysis.assumptions.measured[flows], analysis.weights[flows]
     gains = (weights * (analysis.residuals[flows] ** 2 - readings**2)).reshape(-1, 4) @ np.ones(4)
-    is_closed = (analysis.assumptions.models == CLOSED_BRANCH) & find_near_branches(search, is_near)
-    return np.asarray(is_closed & (gains > parameters.STATUS_COST - parameters.MARGIN))
+    is_marginal = (analysis.assumptions.models == CLOSED_BRANCH) & (gains > parameters.STATUS_COST - parameters.MARGIN)
+    reports = search.hypotheses.branch_ends["report"]
+    misfits = (weights * analysis.residuals[flows] ** 2).reshape(-1, 4) @ np.ones(4)
+    is_marginal |= reduce_any(reports == OPEN) & reduce_any(reports == CLOSED) & (misfits > parameters.MARGIN)
+    return np.asarray(is_marginal & find_near_branches(search, is_near))
 
 
 def bound_openings(

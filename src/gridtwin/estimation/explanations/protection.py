@@ -50,7 +50,10 @@ def measure_protection_variances(
     errors[links, 1] = np.minimum(bounds[links, 1], parameters.TAP_SIGMA) * is_movable
     errors[links] = np.maximum(errors[links], _bound_split_errors(search, analysis, bounds[links]))
     added = (errors / parameters.PROTECTION_SIGMAS) ** 2
-    added[added * analysis.weights < 1] = 0.0
+    # A change discounts a reading only until its next report, which may come long before the next search.
+    weights, readings = analysis.weights.copy(), slice(0, len(variances))
+    weights[readings] = (weights[readings] > 0) / scorer.variances[readings]
+    added[added * weights < 1] = 0.0
     impedance_sigmas = _compute_impedance_sigmas(search, analysis, bounds, has_suspect_impedance)
     if added.any() or impedance_sigmas.any():
         loose = replace(

@@ -41,7 +41,7 @@ def check_transformations(search: Search, explanation: Explanation) -> Steps[Tra
         errors = np.abs(values - assumptions.measured.flat[rows] + analysis.residuals.flat[rows])
         sigmas = np.sqrt(scorer.variances.flat[rows] + analysis.variances.flat[rows])
         is_fault_refuted = MIN_ERROR_RATIO * np.abs(values) - errors > parameters.REFUTATION_SIGMAS * sigmas
-        # The readings of a swap confirm each other, once a correct one that contradicts them is discarded.
+        # Reversed or swapped readings confirm each other, once a correct one that contradicts them is discarded.
         is_agreeing = MIN_ERROR_RATIO * np.abs(values) > _measure_discarded_error(
             search, analysis, is_transformed, rows
         )

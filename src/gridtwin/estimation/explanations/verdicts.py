@@ -108,6 +108,7 @@ def write_evidence(
         record.impedance, record.tap = branch.nominal_impedance, branch.nominal_tap
         record.from_shunt, record.to_shunt = branch.from_shunt, branch.to_shunt
         record.report, record.change_age_us, record.is_late = end.report, end.change_age_us, end.silence_us > 0
+        record.closed_age_us = _get_age(as_of_us, end.closed_until_us) * (end.closed_until_us > 0)
         record.is_presumed_closed = is_presumed_closed(end)
         record.gateway = first_gateway + end.gateway if end.breaker >= 0 and not end.is_override else -1
         record.switched_flow = end.switched_flow or UNKNOWN_FLOW_SIGMAS * tables.typical_sigma

@@ -53,7 +53,8 @@ OLD_HELD_SIGMA_SHARE = 0.8
 """Derived: the same for readings that are over 5 s old, and so confirm no value of the last 5 s. The estimator covers a
 doubt with 4 sigmas, and this share covers it with COVERING_SIGMAS."""
 MAX_HELD_SIGMA_MW = 15.0
-"""Fitted, beside OLD_READING_SHARE of the value. A larger sigma has only said that the value was as good as unknown."""
+"""Fitted, beside OLD_READING_SHARE of the value: for a value without a reading of its own. Its doubts last until all
+readings nearby are replaced, which withheld 1% of the values of a large grid with slow scans."""
 MIN_VOLTAGE_ERROR_PU, MIN_POWER_ERROR_MW = 0.01, 5.0
 """Derived: a smaller error is no false value."""
 OLD_READING_SHARE = 0.05
@@ -76,6 +77,7 @@ _HISTORY_DTYPE = np.dtype(
         ("value", "f8"),  # NaN for an unknown value and for an angle.
         ("sigma", "f4"),
         ("age_us", "i4"),  # Of the oldest reading on which it rests.
+        ("is_read", "?"),  # It has a reading of its own.
         ("min_sigma", "f4"),  # 0 without a value.
     ]
 )
@@ -110,14 +112,20 @@ def _raise_sigma(index: CellIndex, buses: RecordArray, branches: RecordArray, ce
             branches[branch, LOADING_COLUMN].sigma = min_sigma * index.loading_scales[branch]
 
 
+@compile_inline
+def _list_dependent_cells(index: CellIndex, bus_count: int, cell: int) -> tuple[int, int, int]:
+    """Return the far end of the flow `cell`, and the injections of its buses."""
+    end_buses = index.end_buses[cell // CELLS_PER_ELEMENT - bus_count]
+    first_cell, second_cell = (CELLS_PER_ELEMENT * end_buses[0], CELLS_PER_ELEMENT * end_buses[1])
+    return cell ^ _FAR_END, first_cell + 2 + cell % 2, second_cell + 2 + cell % 2
+
+
 @compile_helper
 def _widen_dependent_cells(
     index: CellIndex, quantities: RecordArray, buses: RecordArray, branches: RecordArray, cell: int, sigma: float
 ) -> None:
     """Add the `sigma` of a flow to those of its far end and its buses' injections that have no reading."""
-    end_buses = index.end_buses[cell // CELLS_PER_ELEMENT - len(buses)]
-    first_cell, second_cell = (CELLS_PER_ELEMENT * end_buses[0], CELLS_PER_ELEMENT * end_buses[1])
-    for other in (cell ^ _FAR_END, first_cell + 2 + cell % 2, second_cell + 2 + cell % 2):
+    for other in _list_dependent_cells(index, len(buses), cell):
         target = get_cell(buses, branches, other)
         if _get_own_row(index, quantities, target, other) == NO_ROW:
             _raise_sigma(index, buses, branches, other, math.sqrt(target["sigma"] ** 2 + sigma**2))
@@ -205,7 +213,8 @@ def _update_history(past: RecordArray, value: float, sigma: float, read_at_us: i
 @compile_inline
 def _compute_min_sigma(past: RecordArray, value: float) -> float:
     change = abs(value - past["confirmed_value"])
-    held_sigma = min(past["held_share"] * past["held_sigma"], MAX_HELD_SIGMA_MW + OLD_READING_SHARE * abs(value))
+    limit = math.inf if past["is_read"] else MAX_HELD_SIGMA_MW + OLD_READING_SHARE * abs(value)
+    held_sigma = min(past["held_share"] * past["held_sigma"], limit)
     return float(max(change * (1 / COVERING_SIGMAS), held_sigma))
 
 
@@ -268,7 +277,7 @@ def _load_cells(
     for column in range(CELLS_PER_ELEMENT):
         target, cell = cells[column], CELLS_PER_ELEMENT * element + column
         past, row = history[cell], _get_own_row(index, quantities, target, cell)
-        past.value, past.sigma = target.value, target.sigma
+        past.value, past.sigma, past.is_read = target.value, target.sigma, row != NO_ROW
         past.age_us = nearby_age_us if row == NO_ROW else quantities[np.uint64(row)].oldest_age_us
 
 
@@ -314,10 +323,10 @@ def cover_history(
         min_sigma = np.float64(history[cell].min_sigma)
         if history[cell].sigma < min_sigma:
             _raise_sigma(index, buses, branches, cell, min_sigma)
-        if history[cell ^ _FAR_END].sigma < min_sigma and cell >= buses.size:
-            has_reading = _get_own_row(index, quantities, get_cell(buses, branches, cell), cell) != NO_ROW
-            if has_reading and index.cell_rows[cell ^ _FAR_END] == NO_ROW:
-                _raise_sigma(index, buses, branches, cell ^ _FAR_END, min_sigma)
+        if history[cell].is_read and cell >= buses.size and history[cell ^ _FAR_END].sigma < min_sigma:
+            for other in _list_dependent_cells(index, len(buses), cell):
+                if not history[other].is_read and (other == cell ^ _FAR_END or min_sigma > MAX_HELD_SIGMA_MW):
+                    _raise_sigma(index, buses, branches, other, min_sigma)
     confirmation.has_doubt = doubt_count > 0
 
 

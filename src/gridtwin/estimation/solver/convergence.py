@@ -51,6 +51,24 @@ def measure_step(tables: Tables) -> tuple[float, float, float]:
     return math.sqrt(error), math.sqrt(change), math.sqrt(residual)
 
 
+@compile_inline
+def _is_unbalanced(tables: Tables, index: int) -> bool:
+    """Return whether bus `index` has a zero injection that its estimated flows miss by too much to be published."""
+    bus, row = tables.buses[index], 2 * (tables.injection_start + index)
+    if not (bus.zero_injection_weight > 0 and bus.is_solved):
+        return False
+    reactive = 0.0 if bus.is_shunt_free else tables.estimates[row + 1]
+    return bool(max(abs(tables.estimates[row]), abs(reactive)) > MAX_IMBALANCE_PU)
+
+
+@compile_entry
+def has_unbalanced_bus(tables: Tables) -> bool:
+    is_found = False
+    for index in range(tables.own_count):
+        is_found |= _is_unbalanced(tables, index)
+    return is_found
+
+
 @compile_helper
 def _list_home_buses(tables: Tables, home: IndexArray) -> None:
     """Set each element's bus; for the far end of a tie, the near one."""
@@ -139,7 +157,4 @@ def mark_unsettled_buses(
     for index in range(len(buses)):
         buses[index].is_unsettled = hop_count[index] > 0 or buses[index].is_unexplained
         buses[index].is_conflicted = hop_count[index] > 0 and has_suspicious
-        if buses[index].zero_injection_weight > 0 and buses[index].is_solved:
-            row = 2 * (tables.injection_start + index)
-            reactive = 0.0 if buses[index].is_shunt_free else estimates[row + 1]
-            buses[index].is_unsettled |= max(abs(estimates[row]), abs(reactive)) > MAX_IMBALANCE_PU
+        buses[index].is_unsettled |= _is_unbalanced(tables, index)

@@ -158,7 +158,7 @@ class Loader:
         if is_concluded and was_unresolved and not explainer.is_unresolved:
             explainer.load_start()
             start.is_flat = False
-        if (is_missed or (is_changed and explainer.has_slow_sensors)) and area.rejects_bad_data:
+        if (is_missed or (is_changed and (explainer.has_slow_sensors or area.has_deadbands))) and area.rejects_bad_data:
             # Without redundancy, an old reading beside a new one leaves no residual.
             explainer.request_search(Urgency.DEFERRABLE)
         if explainer.has_open_positions:

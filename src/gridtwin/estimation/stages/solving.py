@@ -156,6 +156,8 @@ def _test_step(
     is_stalled = is_near and current.index > 1 and not is_converged and error > STALLED_ERROR_RATIO * progress.error
     progress.error, progress.step_fraction = error, 0.5 if is_stalled else 1.0
     progress.is_boundary_unsettled = error > (DISTORTION_SIGMAS if current.is_settled else SETTLED_SIGMAS)
+    if has_local_round and is_converged and error > TOLERANCE_SIGMAS and convergence.has_unbalanced_bus(tables):
+        return _INEXACT, has_misfit
     if not progress.is_unsettled:
         return _SETTLED, has_misfit
     is_new_problem = area.relaxation.has_new_relaxation or not area.start.was_unsettled
