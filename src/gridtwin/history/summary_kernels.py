@@ -10,15 +10,15 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, IndexArray, Int64Array, RecordArray
 from gridtwin.history.point_layout import PointLayout
-from gridtwin.jit import compile_leaf_kernel
-from gridtwin.model.sensors import Position
+from gridtwin.intrinsics import load_word, store_word
+from gridtwin.jit import compile_inline_kernel, compile_leaf_kernel
+from gridtwin.model.sensors import Position, Quality
 from gridtwin.protocol.batch import (
     HAS_FUTURE_READINGS,
     HEADER_DTYPE,
     HEADER_SIZE,
     MAX_OFFSET_US,
     MAX_READING_COUNT,
-    READING_DTYPE,
     READING_SIZE,
 )
 from gridtwin.protocol.packing import create_scratch, decode_newest_readings
@@ -34,9 +34,6 @@ NOT_SUMMARIZED = -1
 SECTION_NAMES = ("status", "analog", "replaced")
 """The outputs of a period. "replaced" has the analog readings whose sensor has one in the next period too."""
 
-NEWEST_DTYPE = np.dtype([("stamp", "<u4"), ("low", "<f4"), ("high", "<f4")])
-"""`stamp` is (1 + the offset in the period) << 8 | quality, or 0. The two values differ in a conflict."""
-
 SPAN_DTYPE = np.dtype(
     [
         ("entry_index", "<i4"),
@@ -50,8 +47,11 @@ SPAN_DTYPE = np.dtype(
 """Consecutive batches of one entry that have readings in the same periods, as a byte range."""
 CLAIM_DTYPE = np.dtype([("gateway_index", "<i8"), ("reported_from_us", "<i8"), ("reported_until_us", "<i8")])
 
-_OPEN = int(Position.OPEN)
-_CLOSED = int(Position.CLOSED)
+_OPEN_BITS, _CLOSED_BITS = np.array([Position.OPEN, Position.CLOSED], np.float32).view(np.uint32).tolist()
+_VALUE_MASK = 0xFFFFFFFF
+_CONFLICT = int(Quality.FUTURE) << 32
+"""No reading with that flag is summarized."""
+_OFFSET_MASK = (1 << BUCKET_SHIFT) - 1
 
 
 class Accumulator(NamedTuple):
@@ -66,8 +66,10 @@ class Accumulator(NamedTuple):
     gateway_rows: IndexArray
     """For each gateway, its first row in `newest` and in `reports`, or -1. The last item has the next free rows."""
     gateway_periods: Int64Array
-    newest: RecordArray
-    """Shape (PERIOD_COUNT, rows). Row 0 is the spare."""
+    newest: Int64Array
+    """Shape (PERIOD_COUNT, rows): (1 + the offset in the period) << 40 | quality << 32 | the value's bits, or 0."""
+    high_values: IndexArray
+    """Of the same shape: the bits of the highest value where `newest` has _CONFLICT, and the lowest."""
     reports: IndexArray
     """Shape (PERIOD_COUNT, rows, 2, 2): for open and closed, 1 plus the first and the last offset, or 0."""
     scratch: RecordArray
@@ -81,7 +83,8 @@ class Workspace:
         self._status_start = np.searchsorted(np.flatnonzero(layout.is_breaker), layout.catalog.point_start)
         self._scratch = create_scratch()
         sensor_count = int(np.diff(layout.catalog.point_start)[np.isin(layout.catalog.gateways.area, areas)].sum())
-        self._newest = np.zeros((PERIOD_COUNT, 1 + sensor_count), NEWEST_DTYPE)
+        self._newest = np.zeros((PERIOD_COUNT, sensor_count), np.int64)
+        self._high_values = np.zeros((PERIOD_COUNT, sensor_count), np.int32)
         self._reports = np.zeros((PERIOD_COUNT, 1 + sensor_count, 2, 2), np.int32)
         output_size = sensor_count * (HEADER_SIZE + MAX_READINGS_PER_SENSOR * READING_SIZE)
         self.outputs: ByteArray = np.zeros((len(SECTION_NAMES), 1 + output_size), np.uint8)
@@ -89,7 +92,7 @@ class Workspace:
     def create_accumulator(self, first_period: int) -> Accumulator:
         layout, gateway_count = self._layout, len(self._layout.catalog.gateways)
         gateway_rows = np.full((gateway_count + 1, 2), -1, np.int32)
-        gateway_rows[-1] = 1, 0
+        gateway_rows[-1] = 0
         return Accumulator(
             first_period,
             layout.catalog.point_start,
@@ -100,6 +103,7 @@ class Workspace:
             gateway_rows,
             np.zeros(gateway_count, np.int64),
             self._newest,
+            self._high_values,
             self._reports,
             self._scratch,
         )
@@ -118,6 +122,24 @@ def _assign_rows(accumulator: Accumulator, gateway: int) -> bool:
     return True
 
 
+@compile_inline_kernel
+def _get_value_rank(bits: int) -> int:
+    """Return an integer that is ordered like the float32 in the lowest 32 `bits`."""
+    return -(bits & 0x7FFFFFFF) if bits & 0x80000000 else bits & 0x7FFFFFFF
+
+
+@compile_leaf_kernel
+def _merge_readings(stored: int, reading: int, high_values: IndexArray, row: int) -> int:
+    """Return what remains of two readings of one identity."""
+    low, high = stored, int(high_values[row]) if stored & _CONFLICT else stored
+    low = reading if _get_value_rank(reading) < _get_value_rank(low) else low
+    high = reading if _get_value_rank(reading) > _get_value_rank(high) else high
+    has_conflict = _get_value_rank(low) != _get_value_rank(high)
+    if has_conflict:
+        high_values[row] = high << 32 >> 32
+    return (stored | reading) & ~_VALUE_MASK | _CONFLICT * has_conflict | low & _VALUE_MASK
+
+
 @compile_leaf_kernel
 def _accumulate_batch(accumulator: Accumulator, payload: ByteArray, offset: int) -> int:
     """Add the readings of the batch at `offset`, and return their periods."""
@@ -134,25 +156,21 @@ def _accumulate_batch(accumulator: Accumulator, payload: ByteArray, offset: int)
     # Within one period, only the newest reading of a run counts. An empty array selects all readings.
     is_breaker = accumulator.is_breaker[first_sensor : len(accumulator.is_breaker) if first == last else 0]
     count = decode_newest_readings(payload, offset, MAX_OFFSET_US, is_breaker, accumulator.scratch)
-    periods = 0
-    for reading in accumulator.scratch[:count]:
-        time_us, value, quality = base_us + (reading["stamp"] >> 8), reading["value"], reading["stamp"] & 0xFF
-        period_index, time = np.uint64(time_us >> BUCKET_SHIFT), (time_us & ((1 << BUCKET_SHIFT) - 1)) + 1
-        row = np.uint64(first_row + reading["wire_index"])
-        slot = newest[period_index, row]
-        periods |= 1 << (time_us >> BUCKET_SHIFT)
-        if time == slot["stamp"] >> 8:
-            slot["stamp"] |= quality
-            slot["low"], slot["high"] = min(slot["low"], value), max(slot["high"], value)
-        else:
-            # Whether a reading is newer is unpredictable, so an older one is written to a spare row.
-            is_newer = np.uint64(time > slot["stamp"] >> 8)
-            target = newest[period_index * is_newer, row * is_newer]
-            target["stamp"] = time << 8 | quality
-            target["low"] = target["high"] = value
-        status = status_index[reading["wire_index"]]
-        if status >= 0 and quality == 0 and _OPEN <= value <= _CLOSED:
-            times = reports[period_index, np.uint64(status + status_shift), np.uint64(value == _CLOSED)]
+    periods, rows, row_count = 0, accumulator.scratch.view(np.uint8), newest.shape[1]
+    slots = newest.reshape(newest.size)[first_row:]
+    for index in range(count):
+        wire_index, word = load_word(rows, index * READING_SIZE) & 0xFFFF, load_word(rows, index * READING_SIZE + 2)
+        time_us = base_us + (word >> 40 & MAX_OFFSET_US)
+        period, time = time_us >> BUCKET_SHIFT, (time_us & _OFFSET_MASK) + 1
+        row, payload_bits = np.uint64(period * row_count + wire_index), word & (1 << 40) - 1
+        stored, reading = slots[row], time << 40 | payload_bits
+        periods |= 1 << period
+        slots[row] = max(stored, reading)
+        if 0 < stored ^ reading < 1 << 40:
+            slots[row] = _merge_readings(stored, reading, accumulator.high_values[period], first_row + wire_index)
+        status = status_index[np.uint64(wire_index)]
+        if status >= 0 and payload_bits in (_OPEN_BITS, _CLOSED_BITS):
+            times = reports[period, status + status_shift, int(payload_bits == _CLOSED_BITS)]
             times[0] = min(times[0], time) if times[0] else time
             times[1] = max(times[1], time)
     accumulator.gateway_periods[gateway] |= periods
@@ -186,12 +204,12 @@ def accumulate_payload(
     return span_count, claim_count
 
 
-@compile_leaf_kernel
-def _write_reading(readings: RecordArray, count: int, wire_index: int, stamp: int, value: float) -> int:
-    """Return the number of readings written, which is 0 for an empty `stamp`."""
-    reading = readings[np.uint64(count)]
-    reading["wire_index"], reading["stamp"], reading["value"] = wire_index, stamp - 0x100, value
-    return int(stamp != 0)
+@compile_inline_kernel
+def _write_reading(body: ByteArray, count: int, wire_index: int, reading: int) -> int:
+    """`reading` has the form of `Accumulator.newest`. Returns the number of readings written, which is 0 for 0."""
+    store_word(body, count * READING_SIZE, wire_index)
+    store_word(body, count * READING_SIZE + 2, (reading & ~_CONFLICT) - (1 << 40))
+    return int(reading != 0)
 
 
 @compile_leaf_kernel
@@ -223,36 +241,35 @@ def take_period(accumulator: Accumulator, period: int, outputs: ByteArray) -> tu
         first_sensor, end_sensor = accumulator.gateway_sensor_start[gateway : gateway + 2]
         flags = accumulator.gateway_flags[gateway]
         newest = accumulator.newest[period, accumulator.gateway_rows[gateway, 0] :]
+        high_values = accumulator.high_values[period, accumulator.gateway_rows[gateway, 0] :]
+        status_indexes = accumulator.status_index[first_sensor:]
         # The first period has been taken, so it is empty.
         following = accumulator.newest[(period + 1) % PERIOD_COUNT, accumulator.gateway_rows[gateway, 0] :]
         status_shift = accumulator.gateway_rows[gateway, 1] - accumulator.gateway_status_start[gateway]
         for start in range(0, end_sensor - first_sensor, BATCH_SENSOR_COUNT):
             end = min(start + BATCH_SENSOR_COUNT, end_sensor - first_sensor)
-            max_size = (end - start) * MAX_READINGS_PER_SENSOR * READING_SIZE
-            statuses = status[status_size + HEADER_SIZE :][:max_size].view(READING_DTYPE)
-            analogs = analog[analog_size + HEADER_SIZE :][:max_size].view(READING_DTYPE)
-            others = replaced[replaced_size + HEADER_SIZE :][:max_size].view(READING_DTYPE)
+            statuses, analogs = status[status_size + HEADER_SIZE :], analog[analog_size + HEADER_SIZE :]
+            others = replaced[replaced_size + HEADER_SIZE :]
             status_count = analog_count = replaced_count = 0
             for wire_index in range(start, end):
-                slot, status_index = newest[wire_index], accumulator.status_index[first_sensor + wire_index]
-                stamp, low, high = slot["stamp"], slot["low"], slot["high"]
-                slot["stamp"] = 0
+                index = np.uint64(wire_index)
+                low, newest[index], status_index = newest[index], 0, status_indexes[index]
+                high = low & ~_VALUE_MASK | high_values[index] & _VALUE_MASK if low & _CONFLICT else 0
                 if status_index < 0:
-                    is_replaced = following[wire_index]["stamp"] != 0
-                    analog_count += _write_reading(analogs, analog_count, wire_index, stamp * (not is_replaced), low)
-                    replaced_count += _write_reading(others, replaced_count, wire_index, stamp * is_replaced, low)
-                    if (high != low) & (stamp != 0):
-                        analog_count += _write_reading(analogs, analog_count, wire_index, stamp, high)
-                elif stamp:
-                    status_count += _write_reading(statuses, status_count, wire_index, stamp, low)
-                    if high != low:
-                        status_count += _write_reading(statuses, status_count, wire_index, stamp, high)
-                    for position in (_OPEN, _CLOSED):
-                        times = accumulator.reports[period, status_index + status_shift, position - _OPEN]
+                    is_replaced = following[index] != 0
+                    analog_count += _write_reading(analogs, analog_count, wire_index, low * (not is_replaced))
+                    replaced_count += _write_reading(others, replaced_count, wire_index, low * is_replaced)
+                    if high:
+                        analog_count += _write_reading(analogs, analog_count, wire_index, high)
+                elif low:
+                    status_count += _write_reading(statuses, status_count, wire_index, low)
+                    status_count += _write_reading(statuses, status_count, wire_index, high)
+                    for position, bits in enumerate((_OPEN_BITS, _CLOSED_BITS)):
+                        times = accumulator.reports[period, status_index + status_shift, position]
                         for number in range(int(times[0] == times[1]), 2):
-                            time = times[number]
-                            if time << 8 != stamp or position != low:
-                                status_count += _write_reading(statuses, status_count, wire_index, time << 8, position)
+                            report = np.int64(times[number]) << 40 | bits
+                            if times[number] and report != low & ~_CONFLICT:
+                                status_count += _write_reading(statuses, status_count, wire_index, int(report))
                         times[0] = times[1] = 0
             status_size = _write_header(status, status_size, gateway, flags, base_time_us, status_count)
             analog_size = _write_header(analog, analog_size, gateway, flags, base_time_us, analog_count)
