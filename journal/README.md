@@ -28,6 +28,7 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [damaged-disks](damaged-disks.md) | Disks that lose entries without a trace. Its fallback for an absent peer was **removed** with [S1](bugs/S1-reads-omitted-acknowledged-readings.md). |
 | [one-writer](one-writer.md) | Standby connections, one writer for each shard, and overload |
 | [log-write-path](log-write-path.md) | Direct writes, and their CPU cost |
+| [log-costs](log-costs.md) | What the log's bytes and cores consist of |
 | [packed-batches](packed-batches.md) | From 10 to 4.5 bytes per reading |
 | [compaction](compaction.md) | Invertible Parquet files; off by default since 0.3.0 |
 | [disk-budget](disk-budget.md) | One budget for a disk's background work |

@@ -92,6 +92,8 @@ reads. I first prefetched only its spans, 32 at a time, and one shard's scan wen
 backwards, which the kernel does not read ahead. With both prefetched 2 MiB ahead it took 273 ms against 202 (p90 754 against 430; one run each, side by side on a busy machine).
 A sixth of that is waiting for the disk; the slower decoding of format 3 is probably the rest. With one query a second the shard read 10 MB/s instead of 25. Keeping the summaries in memory too would take 2.3 GB for each scanner.
 
+The first option has since [replaced the ring](log-costs.md#bytes).
+
 ## The estimate
 
 | Option | Result |

@@ -113,7 +113,14 @@ The kernel's timestamps can be too early after a pause of the machine, so the de
 | A quarter of a core, without frames | 1.02, 0.80 | | 0.56, 0.85 |
 | One core, 600 gateways, 14M offered | 6.6 | 6.2 | |
 
-The rest of the difference is unexplained; the starvation begins with all gateways at one node, and the runs last only 10 s.
+Those runs lasted 10 s. In runs of 20 s on a third of a core, the difference was 7%, and [cheaper batches](log-costs.md#cores) have reversed it:
+
+| Million readings acknowledged each second | 0.4.0 | Before | Now | Now, with gateways of 0.4.0 |
+|---|---|---|---|---|
+| With frames | 0.73 | 0.68 | 0.80 | 0.53, 0.58 |
+| Without frames | 0.88, 0.80 | | 1.20, 1.21 | |
+
+Gateways of 0.4.0 keep sending batches that need a proof, and about 5,000 of those were really late and refused. That is the price of not storing them at a wrong time.
 
 A slow node makes gateways open their third connection and one for replay, and with TLS those handshakes kept a starved shard down for 30 s. A node now accepts two
 connections after a round of over 100 ms, a third connection waits for its process's turn, and a begun handshake is not cancelled. Their effect was not measured.

@@ -85,3 +85,23 @@ Two traps:
 - The old gate followed the present members, so a spare of an earlier release could join a shard that already had new entries. The
   version that all members once shared now never decreases, and a member below it gets no entries. During an upgrade batches stay unpacked, which
   leaves one encoder.
+
+## Format 4: heads first
+
+Format 3 was chosen for its bytes, and then [eight passes](log-costs.md#cores) decoded every batch. Nearly all want only each run's newest reading, but had to parse the older
+ones' shape to find the next run. A third of the runs are long, so that branch was mispredicted too.
+
+One shard of the storm, in ns for each reading, on slower cores than above:
+
+| Coding | Bytes | Encode | Decode the newest / up to a time inside the batch / all |
+|---|---|---|---|
+| Format 3 | 4.453 | 10 to 13 | 5.5 / 6.8 / 7.9 |
+| Heads of a fixed width, and older readings in a stream of their own, all in one loop | 4.456 | 17 | 4.8 / 8.9 / 9.8 |
+| **The same in two loops, with a table of the heads' codes** | **4.457** | 14 to 16 | **2.7 / 4.5 / 5.9** |
+| That, without steps as multiples of the lowest | 4.56 | The same | |
+| Heads in whole bytes (estimate) | 5.1 | | |
+
+The first attempt had no unpredictable branch, and gained little: the rare path's variables pushed the loop's own out of the registers, to 95 instructions for each head. Fixed widths
+cost 0.1 bytes, which the multiples return: a periodic sensor that skips a sample no longer widens all of its steps.
+
+A decoder now returns all heads and then the older readings, and can leave rows after the requested time. As in 0.4.0, batches stay unpacked until every member reports the new record version.

@@ -24,3 +24,7 @@ It still makes every request, and now accepts status 410 only for data that may 
 API node or sequencer grew by over 12 MiB, apart from the replica that fills its scanner's ring of 192 MiB. History nodes grew by 28 and 56 MiB, in a few jumps. Full size was not run.
 
 With ten model changes on that grid, the API and log nodes grew by 50 to 80 MiB during the first three and then stayed level, and the workers did not grow.
+
+**Both together** (`experiments/log_shard/memory.toml`): 9,500 buses, 37 faults and eight model changes in 300 s. After the second change, log nodes stayed between 390 and 500 MiB, workers between 480 and 780, sequencers under
+162, and the what-if node between 440 and 520. A scanner rose from 350 to 560 MiB, as it collected its six layouts, and an API node's children rose to 780 as they started. No node grew from fault to fault. The run shared four cores with
+tests, so history queries timed out, which the checker counted against P8.
