@@ -50,6 +50,7 @@ step detection, summaries, the breaker index and the queries each parsed every r
 |---|---|
 | [Format 4](packed-batches.md#format-4-heads-first) | Each of about eight passes takes 2.7 instead of 5.5 ns for each reading, and packing about 3 ns more. The breaker index fell from 49 to 29, and a query from 211 to 177 ms. |
 | Fewer objects for each batch: slots, no stored bound methods, one copy less, and 64 reads in series | 440 to 400 for the writer on a normal day. No gain was measurable with TLS. |
+| Standby areas advance every 60 ms instead of 15. Each advance scanned all 15,000 pending batches. | Not in the table above. A shard without frames: 1,080 to 880 and 900, or 8% by the ratio to the gateways' CPU time. |
 | A summary's slot is one word, which `max` updates | Summaries 138 to 112, on a slower occasion |
 
 ### The port's limit
