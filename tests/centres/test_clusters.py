@@ -16,7 +16,8 @@ from gridtwin.model.tables import select_rows
 from gridtwin.model.times import get_system_time_us
 from gridtwin.runtime.profile import load_profile
 from tests.centres.support import NAMES, run_command, run_pair
-from tests.console.field import MARKUP_NAME, create_system
+from tests.console.field import MARKUP_NAME, TRIGGER_NAME, create_system, find_branch
+from tests.console.pages import get_breaker_id
 from tests.rollout.support import SteadyField, wait_until
 
 
@@ -106,6 +107,24 @@ async def test_a_centre_that_misses_a_withdrawal_warns_until_it_has_it(pair, fie
         pair.supervisors["north"].resume_node("api-0")
     await wait_until(lambda: is_current(south))
     assert await list_reports(south) == set()
+
+
+async def test_an_overruling_reaches_a_centre_that_lacks_its_readings(system, field, north, south):
+    breaker_id = get_breaker_id(system, find_branch(system, TRIGGER_NAME))
+    for client in field.clients.values():
+        client._deliveries["south"].close_links()
+    await north.report_breaker(breaker_id, "open", reason="Seen at the wrong bay", duration_s=600)
+
+    async def fetch_overruling_time(client):
+        return next((item.overruled_at for item in await client.list_overrides()), None)
+
+    assert await wait_until(lambda: fetch_overruling_time(south)) == await fetch_overruling_time(north)
+    await north.withdraw_override("breaker_position", breaker_id, reason="Wrong")
+    await wait_until(lambda: is_empty(south))
+
+
+async def is_empty(client):
+    return not await client.list_overrides()
 
 
 async def test_alarm_commands_are_copied_both_ways(field, north, south):

@@ -1,16 +1,26 @@
 """A centre's logged overrides, in the form in which the partner reads and this centre stores them."""
 
 import asyncio
+import math
+import time
 from collections.abc import Callable
 
+import msgspec
 from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
 
 from gridtwin.errors import NotFoundError
+from gridtwin.log.head.manifest import Manifest
 from gridtwin.model.elements import ElementIndex
 from gridtwin.protocol.centres import OverridesReply, PortableOverride
 from gridtwin.protocol.overrides import MAX_OVERRIDE_DURATION_US, Override
 from gridtwin.protocol.sensor_info import describe_sensors
+from gridtwin.telemetry.crew_reports.stored import read_overruling_times
 from gridtwin.telemetry.queries import TelemetryQueries
+from gridtwin.versions.reader import VersionReader
+
+OVERRULED_KEY = "overruled"
+OVERRULED_LIFETIME_S = 2.0
 
 
 class LoggedOverrides:
@@ -40,6 +50,14 @@ class LoggedOverrides:
         await asyncio.gather(*map(add_shard, self._queries.shards))
         return reply
 
+    async def list_overruled(self, reader: VersionReader, manifest: Manifest) -> list[PortableOverride]:
+        """Return a marked copy of each crew report that is overruled in `manifest`, unless the log has one."""
+        overrides = await self._queries.list_overrides(self._get_time_us())
+        reports = [item for item in overrides if item.position and not item.overruled_at_us]
+        times_us = await read_overruling_times(reader, manifest, self._system, reports) if reports else {}
+        marked = [replace(report, overruled_at_us=time_us) for report, time_us in times_us.items() if time_us]
+        return self._convert_to_portable(marked)
+
     def has_sensor(self, record: PortableOverride) -> bool:
         try:
             return self._convert_to_portable([self._convert_to_local(record)]) == [record]
@@ -58,3 +76,21 @@ class LoggedOverrides:
             PortableOverride(item.sensor_id, item.kind, item.element_id, item.side, replace(record, sensor_index=0))
             for item, record in zip(sensors, records, strict=True)
         ]
+
+
+class OverruledReports:
+    """One more bucket for the partner, which may lack the readings that have overruled a report for hours of replay."""
+
+    def __init__(self, reader: VersionReader) -> None:
+        self._reader = reader
+        self._records: list[PortableOverride] = []
+        self._model_hash, self._read_at_s = "", -math.inf
+
+    async def add_bucket(self, view: LoggedOverrides, digests: dict[str, int], reply: OverridesReply) -> None:
+        manifest, now_s = self._reader.newest_manifest, time.monotonic()
+        if manifest and (view.model_hash != self._model_hash or now_s - self._read_at_s > OVERRULED_LIFETIME_S):
+            records = await view.list_overruled(self._reader, manifest)
+            self._records, self._model_hash, self._read_at_s = records, view.model_hash, now_s
+        reply.digests[OVERRULED_KEY] = digest = xxh3_64_intdigest(msgspec.json.encode(self._records)) >> 1
+        if digests.get(OVERRULED_KEY) != digest:
+            reply.records[OVERRULED_KEY] = self._records

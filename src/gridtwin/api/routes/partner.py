@@ -33,7 +33,10 @@ class ModelFileParameters(Parameters):
 @routes.add("POST", wire.OVERRIDES_PATH, role=None, max_body_bytes=MAX_QUERY_BYTES)
 async def list_override_buckets(call: Call, body: wire.OverridesQuery) -> wire.OverridesReply:
     """Return the override records that the partner centre may lack."""
-    return await (await call.services.open_view()).list_buckets(body.digests)
+    view = await call.services.open_view()
+    reply = await view.list_buckets(body.digests)
+    await call.services.overruled_reports.add_bucket(view, body.digests, reply)
+    return reply
 
 
 @routes.add("POST", wire.COPY_PATH, role=None)

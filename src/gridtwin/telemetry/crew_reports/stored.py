@@ -6,7 +6,10 @@ import msgspec
 
 from gridtwin.errors import DataDeletedError
 from gridtwin.log.head.manifest import Manifest, PartRef, decode_record, encode_record
-from gridtwin.model.system import System
+from gridtwin.model.catalog import list_element_keys
+from gridtwin.model.sensors import Position
+from gridtwin.model.system import System, get_gateway_areas
+from gridtwin.protocol.overrides import Override
 from gridtwin.telemetry.crew_reports.core import ReportId, ReportState, create_loss_marker
 from gridtwin.telemetry.crew_reports.watches import list_former_areas
 from gridtwin.versions.reader import VersionReader
@@ -42,3 +45,18 @@ async def read_states(
         except DataDeletedError:
             states.append(create_loss_marker(manifest.as_of_us))
     return {state.id: state for state in sorted(states, key=lambda state: state.as_of_us)}
+
+
+async def read_overruling_times(
+    reader: VersionReader, manifest: Manifest, system: System, reports: list[Override]
+) -> dict[Override, int]:
+    """Return `overruled_at_us`, which may be 0, for those of `reports` that have a state in `manifest`."""
+    sensors = [item.sensor_index for item in reports]
+    keys = list_element_keys(system, "breaker")[system.sensor_target_index[sensors]].tolist()
+    areas = get_gateway_areas(system)[system.sensors.gateway_index[sensors]].tolist()
+    states = await read_states(reader, manifest, system, zip(keys, areas, strict=True))
+    return {
+        item: state.overruled_at_us
+        for item, key in zip(reports, keys, strict=True)
+        if (state := states.get((key, item.entered_at_us, Position[str(item.position).upper()])))
+    }
