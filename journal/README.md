@@ -51,6 +51,7 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [damaged-metadata](damaged-metadata.md) | Detecting and healing a corrupt etcd member |
 | [failover](failover.md) | Resuming within 1 s after one node fails |
 | [machine-failover](machine-failover.md) | The loss of a whole machine, and an hour's soak test. Its fixed extra lag was **replaced** by attempt-scheduling. |
+| [shard-map](shard-map.md) | Adding shards, and moving areas between them under load |
 | [automatic-repair](automatic-repair.md) | Replacing lost replicas and etcd members, and changing the hosts of a running cluster |
 | [overload-feedback](overload-feedback.md) | Why the storm collapsed on a slow machine |
 | [model-changes](model-changes.md) | Permanent keys, and activating a model without a stop |

@@ -122,10 +122,15 @@ Only `readd_host` was repeated, with the fixes, 66 gateways and little other wor
 
 - Repeat `fail_relay` and `return_hosts` on a quiet machine, for their gaps.
 - A removed host that returns is not told why it is refused, and keeps opening connections. By reading, a worker, sequencer, history or what-if node with an empty disk needs a new export once its own lists fewer than two present etcd members.
-- Moving members back leaves gaps of 1.1 to 2.9 s. The cause is not known; all shards and etcd move within seconds of each other.
+- Moving members back left gaps of 1.1 to 2.9 s. With six loopback hosts in three sites, 120 buses and TLS, two sites in turn were killed and returned empty. No gap exceeded 0.54 s from then on, and none of 0.5 s
+  fell on a change of members. So the steps have no such pause of their own; the returning site's processes starting on the same four cores are the likelier cause. A run at full size would tell.
 - **Nothing was run at full size.** A spare is a member within seconds, but copies its shard's history at the pace of the disk budget. An added worker's first attempt builds the structures of areas that moved, unless idle time has sufficed.
 - A survivor that restarts in the 60 s before the repair stops its shard's reads until the lost member returns or a person gives it up ([Q4](bugs/Q4-absent-replica-stopped-everything.md)).
 - The other roles have standbys, but no spares. After a loss, the history or what-if role can be left with one node.
 - A repair uses up its spare. Only a returning or an added host supplies another.
 - `cluster status` and `cluster targets` read the directory's file, so in a host's old export they lack added nodes.
-- Shards cannot be added, and two sites are still refused.
+
+## A second user of scheduled backups
+
+`backup --interval-s 2` ran for 80 s beside [a move of areas](shard-map.md), from before the cluster's start. It retried by itself through the start and the loss of two replicas, ended with status 0 on SIGTERM, survived a second schedule on its location,
+and kept 93 MiB and three descriptors. One fault: when its directory vanished, as with a mount that is not in `fstab`, it began a new backup on the disk below and reported success. It now refuses that.

@@ -26,7 +26,7 @@ from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE
 from gridtwin.protocol.ingest import AreaEntry
 from gridtwin.protocol.packing import list_batch_offsets
 from gridtwin.rollout.area_backfill import collect_copies
-from gridtwin.rollout.area_move import validate_moves
+from gridtwin.rollout.area_move import TimeGuard, validate_moves
 from gridtwin.rollout.shard_balance import compute_shard_loads, count_frame_requests, select_step, suggest_shards
 from gridtwin.rollout.successor import build_successor
 from gridtwin.runtime.config import ClusterConfig
@@ -158,6 +158,14 @@ def test_gateways_are_invited_gradually_and_one_that_returns_stays_ever_longer()
         assert [departures.accept_hello(7, start_s) for _ in range(3)] == [False, True, True]
         steps = [departures.take_due_steps(end_s + offset_s) for offset_s in range(-1, 12)]
         assert steps == [[], *[[(7, False)]] * 10, [(7, True)], []]
+
+
+async def test_the_switch_waits_for_a_version_after_the_backfill():
+    heads = [SimpleNamespace(as_of_us=time_us) for time_us in (START_US - 1, START_US)]
+    guard = TimeGuard(SimpleNamespace(models=SimpleNamespace(read_head=AsyncMock(side_effect=heads))), START_US)
+    with pytest.raises(UnavailableError, match="no version has"):
+        await guard.prepare_activation()
+    await guard.prepare_activation()
 
 
 def create_cuts(shards=()):

@@ -38,13 +38,19 @@ class ConfirmCopying(msgspec.Struct, frozen=True):
 
 
 class BackfillAreas(CancellableRequest, frozen=True):
-    """Send it once every member has answered ConfirmCopying. Answered with the number of bytes that were copied.
+    """Send it once every member has answered ConfirmCopying. Answered with a BackfillResult.
 
     The targets can then build the frames of the moving areas from `start_us` on.
     """
 
     model_hash: str
     start_us: int
+
+
+class BackfillResult(msgspec.Struct, frozen=True):
+    copied_bytes: int
+    finished_at_us: int
+    """On the cluster clock."""
 
 
 class AreaBackfill:
@@ -66,7 +72,7 @@ class AreaBackfill:
         await self._ingest.wait_for_deferred_batches()
         await self._replica.wait_for_appends()
 
-    async def _backfill_areas(self, request: BackfillAreas) -> int:
+    async def _backfill_areas(self, request: BackfillAreas) -> BackfillResult:
         catalog, shard = self._require_model(request.model_hash), self._replica.shard
         shard_map = self._shards.get_map(catalog.system)
         moves = {
@@ -82,7 +88,7 @@ class AreaBackfill:
             await self._send_copy(*item)
             copied_bytes += len(item[1].payload)
             await asyncio.sleep(PAUSE_FACTOR * (time.monotonic() - start_s))
-        return copied_bytes
+        return BackfillResult(copied_bytes, self._context.clock.get_time_us())
 
     async def _send_copy(self, shard: int, copy: AreaEntry) -> None:
         for _ in range(MAX_SEND_ATTEMPT_COUNT - 1):

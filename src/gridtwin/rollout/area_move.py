@@ -17,8 +17,10 @@ from gridtwin.log.writer_order import order_writer_first
 from gridtwin.model.shard_map import ShardMap
 from gridtwin.model.storage import compute_content_hash
 from gridtwin.model.system import System
+from gridtwin.model.times import format_time
+from gridtwin.protocol.batch import MAX_CLOCK_LEAD_US
 from gridtwin.rollout.apply import ModelRollout
-from gridtwin.rollout.area_backfill import BackfillAreas, ConfirmCopying
+from gridtwin.rollout.area_backfill import BackfillAreas, BackfillResult, ConfirmCopying
 from gridtwin.runtime.config import NodeConfig
 from gridtwin.runtime.context import NodeContext
 from gridtwin.telemetry.messages import WatermarkRequest
@@ -27,15 +29,19 @@ REQUEST_TIMEOUT_S = 10.0
 PROBE_TIMEOUT_S = 1.0
 
 
-class _TimeGuard:
-    """A correction of the clock must not date the activation before `start_us`, which the targets' data requires."""
+class TimeGuard:
+    """Delays the activation until the as-of time is past the backfill.
 
-    def __init__(self, context: NodeContext, start_us: int) -> None:
-        self._context, self._start_us = context, start_us
+    A replica serves frames only if it is complete up to about their as-of time, so each of the targets' then has the
+    backfill. A correction of the clock cannot go back past an activation.
+    """
+
+    def __init__(self, context: NodeContext, min_as_of_us: int) -> None:
+        self._context, self._min_as_of_us = context, min_as_of_us
 
     async def prepare_activation(self) -> None:
-        if (head := await self._context.models.read_head()) is not None and head.as_of_us < self._start_us:
-            raise InvalidInputError("the cluster's clock was set back during the move; repeat the command")
+        if (head := await self._context.models.read_head()) is None or head.as_of_us < self._min_as_of_us:
+            raise UnavailableError(f"no version has an as-of time from {format_time(self._min_as_of_us)} on")
 
     async def remove_fence(self) -> None:
         pass
@@ -83,18 +89,20 @@ class AreaMove:
         request = BackfillAreas(system.content_hash, max(head.as_of_us, shard_map.last_start_us))
         sources = {shard_map.area_shards[area] for area in moves}
         start_s = time.monotonic()
-        sizes = await asyncio.gather(*(self._backfill_from_shard(shard, request) for shard in sources))
-        self._report_progress(f"Copied {sum(sizes) / 1e6:.1f} MB in {time.monotonic() - start_s:.1f} s")
+        results = await asyncio.gather(*(self._backfill_from_shard(shard, request) for shard in sources))
+        size_mb = sum(item.copied_bytes for item in results) / 1e6
+        self._report_progress(f"Copied {size_mb:.1f} MB in {time.monotonic() - start_s:.1f} s")
         self._report_progress("Step 3 of 3: switching to the new shards")
-        await self._apply_map(head, system, shard_map.finish_moves(request.start_us), request.start_us)
+        min_as_of_us = max(request.start_us, *(item.finished_at_us for item in results)) + MAX_CLOCK_LEAD_US
+        await self._apply_map(head, system, shard_map.finish_moves(request.start_us), min_as_of_us)
 
     def _create_rollout(self) -> ModelRollout:
         return ModelRollout(self._context, self._timeout_s, self._report_progress)
 
-    async def _apply_map(self, base: Manifest, previous: System, shard_map: ShardMap, start_us: int = 0) -> None:
+    async def _apply_map(self, base: Manifest, previous: System, shard_map: ShardMap, min_as_of_us: int = 0) -> None:
         system = replace(previous, shard_map=shard_map)
         system = replace(system, content_hash=await asyncio.to_thread(compute_content_hash, system))
-        activation = await self._create_rollout().apply_model(base, system, _TimeGuard(self._context, start_us))
+        activation = await self._create_rollout().apply_model(base, system, TimeGuard(self._context, min_as_of_us))
         self._report_progress(f"Model {system.content_hash} is active from version {activation.first_version}")
 
     async def _wait_for_shard(self, shard: int) -> None:
@@ -105,7 +113,7 @@ class AreaMove:
                 f"{shard=} does not serve; start its nodes, and repeat the command: {error}"
             ) from None
 
-    async def _backfill_from_shard(self, shard: int, request: BackfillAreas) -> int:
+    async def _backfill_from_shard(self, shard: int, request: BackfillAreas) -> BackfillResult:
         context = self._context
 
         async def confirm_member(member: NodeConfig) -> None:
@@ -117,11 +125,11 @@ class AreaMove:
                     f"the move waits for {member.name}; once that runs or is replaced, repeat the command: {error}"
                 ) from None
 
-        async def confirm_and_copy() -> int:
+        async def confirm_and_copy() -> BackfillResult:
             # Any replica can acknowledge an entry. One that joins later first reads the newest model.
             membership, _ = await fetch_membership(context.metadata, context.config, shard)
             await asyncio.gather(*map(confirm_member, membership.members))
             reader = order_writer_first(membership.members, shard)[-1]
-            return await context.peers.get(reader.rpc_address, "", shard).call(request, int, self._timeout_s)
+            return await context.peers.get(reader.rpc_address, "", shard).call(request, BackfillResult, self._timeout_s)
 
         return await self._retry_request(confirm_and_copy)
