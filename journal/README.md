@@ -53,6 +53,7 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [machine-failover](machine-failover.md) | The loss of a whole machine, and an hour's soak test. Its fixed extra lag was **replaced** by attempt-scheduling. |
 | [shard-map](shard-map.md) | Adding shards, and moving areas between them under load |
 | [automatic-repair](automatic-repair.md) | Replacing lost replicas and etcd members, and changing the hosts of a running cluster |
+| [two-centres](two-centres.md) | A backup control centre: two clusters against three sites, and a lease on crew reports |
 | [overload-feedback](overload-feedback.md) | Why the storm collapsed on a slow machine |
 | [model-changes](model-changes.md) | Permanent keys, and activating a model without a stop |
 

@@ -57,6 +57,14 @@ groups:
         annotations:
           summary: "No running spare could replace {{ $labels.instance }}; start the stopped hosts, or add one."
 
+      - alert: GridtwinCentresNotInStep
+        expr: >-
+          gridtwin_centre_synchronized == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not in step with the other centre ({{ $labels.subject }}); run gridtwin centre status."
+
       - alert: GridtwinMembersShareDomain
         expr: >-
           gridtwin_member_shares_domain == 1

@@ -240,7 +240,10 @@ def _validate_hosts(hosts: Sequence[Host]) -> None:
         raise InvalidInputError(f"hosts lists host={name!r} {count} times")
     domains = sorted({host.domain for host in hosts})
     if len(hosts) > 1 and len(domains) < REPLICA_COUNT:
-        raise InvalidInputError(f"hosts has the failure domains {domains}; expected one host, or at least 3 domains")
+        raise InvalidInputError(
+            f"hosts has the failure domains {domains}; expected one host, or at least 3 domains. For two control "
+            "centres, create a cluster at each, the second with --pair-with"
+        )
 
 
 def _create_shard_group(shard: int) -> _Group:

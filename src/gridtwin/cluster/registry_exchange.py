@@ -11,13 +11,14 @@ from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.runtime.credential_verifier import CredentialVerifier
 from gridtwin.runtime.metadata_store import MetadataStore, Versioned
+from gridtwin.runtime.partner import Partner
 from gridtwin.runtime.registry import SignedRegistry
 from gridtwin.runtime.rpc import RpcPool
 
 REGISTRY_KEY = "credentials/registry"
 ORDER_KEY = "credentials/registry-order"
 """Nodes poll this small value, and read the registry only if it differs from theirs."""
-PARTNER_REGISTRY_KEY = "credentials/partner-registry"
+PARTNER_REGISTRY_PREFIX = "credentials/partner-registry/"
 REQUEST_TIMEOUT_S = 1.0
 MAX_SOURCE_COUNT = 8
 """Of each role."""
@@ -81,19 +82,23 @@ async def read_store(verifier: CredentialVerifier, store: MetadataStore) -> tupl
     return (0, None) if entry is None else (entry.revision, entry.value)
 
 
+def _get_partner_key(partner: Partner) -> str:
+    return f"{PARTNER_REGISTRY_PREFIX}{partner.authority.serial_number:x}"
+
+
 async def _read_partner_registry(verifier: CredentialVerifier, store: MetadataStore) -> Versioned | None:
-    entry = None if verifier.registry.partner is None else await store.get(PARTNER_REGISTRY_KEY)
+    entry = None if (partner := verifier.registry.partner) is None else await store.get(_get_partner_key(partner))
     _offer_registry(verifier, entry and entry.value, "the metadata store", is_partner=True)
     return entry
 
 
 async def _write_partner_registry(verifier: CredentialVerifier, store: MetadataStore) -> SignedRegistry | None:
     """Return the partner's registry that the store has afterwards."""
-    while verifier.partner_signed is not None:
+    while verifier.partner_signed is not None and (partner := verifier.registry.partner) is not None:
         entry = await _read_partner_registry(verifier, store)
         if (signed := verifier.partner_signed) is None or (entry is not None and entry.value == signed.data):
             return signed
-        await store.compare_and_swap(PARTNER_REGISTRY_KEY, entry.revision if entry else 0, signed.data)
+        await store.compare_and_swap(_get_partner_key(partner), entry.revision if entry else 0, signed.data)
     return None
 
 
