@@ -16,6 +16,8 @@ from gridtwin.errors import InvalidInputError, NotFoundError
 from gridtwin.model.importers import load_model
 from gridtwin.model.state import create_unknown_state
 from gridtwin.protocol.contingencies import OutageId, create_report
+from gridtwin.simulator.placement import create_sensors
+from gridtwin.simulator.substations import add_substations
 from gridtwin.simulator.synthetic import create_synthetic_grid
 from tests.whatif.cases import CASE_DIRECTORY, create_exact_state, create_system, hide_buses, run_actions
 from tests.whatif.networks import create_network
@@ -39,7 +41,8 @@ def analyze_all(prepared):
 def assert_solvers_agree(prepared, stride=1, max_fallback_fraction=0.1):
     """Compare the loading of every branch above 20%, which the lowered thresholds make a violation."""
     analysis, numbers = prepared.analysis, prepared.outages[::stride].tolist()
-    analysis._thresholds.loading_percent[:] = 20
+    thresholds = analysis._thresholds
+    thresholds.loading_percent[:] = 20
     states = list(analysis.solve_outages(numbers))
     assert analysis.fallback_count <= max_fallback_fraction * len(numbers)
     for number, state in states:
@@ -50,8 +53,10 @@ def assert_solvers_agree(prepared, stride=1, max_fallback_fraction=0.1):
         )
         assert state.lost_generation_mw == pytest.approx(expected.lost_generation_mw, abs=1)
         values, expected_values = ({item[:2]: item[2] for item in result.violations} for result in (state, expected))
-        for key in (key for key in values.keys() | expected_values.keys() if key[0] == 0):
-            assert values.get(key, 20) == pytest.approx(expected_values.get(key, 20), abs=0.3), (number, key)
+        for kind, index in values.keys() | expected_values.keys():
+            threshold = (thresholds.loading_percent, thresholds.low_pu, thresholds.high_pu)[kind][index]
+            value, expected_value = (table.get((kind, index), threshold) for table in (values, expected_values))
+            assert value == pytest.approx(expected_value, abs=1e-3 if kind else 0.3), (number, kind, index)
 
 
 @pytest.mark.parametrize(("name", "stride"), [("case30", 1), ("case_ACTIVSg200", 3), ("case_ACTIVSg500", 9)])
@@ -65,6 +70,22 @@ def test_batches_agree_on_a_version_with_couplers_and_offsets():
     state.branches["value"][:, :4] *= 1.02
     assert (system.grid.branches.kind == 2).any()
     assert_solvers_agree(prepare_version(system, state, 1, 0), 3)
+
+
+def test_batches_agree_on_a_node_breaker_model_whose_switches_are_listed_only_on_request():
+    grid = create_synthetic_grid(120, 1)
+    grid = add_substations(grid, create_sensors(grid, 2000, 12, 1), 1)[0]
+    is_switch, buses = grid.branches.switch_kind > 0, grid.buses
+    rated_row = np.flatnonzero(is_switch & grid.branches.is_from_closed)[5]
+    rating_mva = np.where(np.arange(len(is_switch)) == rated_row, 10, grid.branches.rating_mva)
+    buses = replace(buses, min_voltage_pu=np.where(buses.min_voltage_pu > 0, 0.99, 0))
+    grid = replace(grid, buses=buses, branches=replace(grid.branches, rating_mva=rating_mva))
+    rows = analyze_all(prepare_model(grid)).contingencies
+    assert not {row.id for row in rows if row.kind == "branch"} & set(grid.branches.id[is_switch])
+    assert any(item.kind == "under_voltage" for row in rows for item in row.violations)
+    assert_solvers_agree(prepare_model(grid), 3)
+    switches = [OutageId("branch", key) for key in grid.branches.id[is_switch][:12].tolist()]
+    assert_solvers_agree(prepare_model(grid, switches), max_fallback_fraction=1)
 
 
 def test_batches_agree_with_two_islands_and_two_external_grids(tmp_path):

@@ -43,7 +43,7 @@ def compute_thresholds(base: BaseCase) -> Thresholds:
     buses, voltage_pu = base.case.grid.buses, base.solution.magnitude_pu
     loading_percent, growth = compute_loadings(base, base.solution, base.flow_mva), 1 + WORSENING_FRACTION
     low_pu = np.nan_to_num(buses.min_voltage_pu, nan=0.0) - VOLTAGE_RESOLUTION_PU
-    high_pu = np.nan_to_num(buses.max_voltage_pu, nan=np.inf) + VOLTAGE_RESOLUTION_PU
+    high_pu = np.nan_to_num(buses.max_voltage_pu, nan=np.inf, posinf=np.inf) + VOLTAGE_RESOLUTION_PU
     return Thresholds(
         np.where(loading_percent > 100, growth * loading_percent, 100.0),
         np.where(voltage_pu < low_pu, (1 - WORSENING_FRACTION) * voltage_pu, low_pu),

@@ -17,7 +17,13 @@ def warm_up_kernels() -> None:
     """Simulate one generator that supplies one load over one line."""
     branches = create_filled_table(Branches, 1, to_bus_index=1, reactance_pu=0.1, ratio=1, rating_mva=100)
     generators = create_filled_table(Generators, 1, max_p_mw=100, voltage_setpoint_pu=1, is_in_service=True)
-    grid = Grid(100.0, create_filled_table(Buses, 2, max_voltage_pu=2), branches, generators, create_filled_table(Substations, 0))
+    grid = Grid(
+        100.0,
+        create_filled_table(Buses, 2, max_voltage_pu=2),
+        branches,
+        generators,
+        create_filled_table(Substations, 0),
+    )
     is_closed, load_mva, start = np.ones((2, 1), np.bool_), np.array([0, 50 + 0j]), np.ones(2, np.complex128)
     # The two modes use factors of different precision.
     for network in (Network(grid, is_closed, "ac"), Network(grid, is_closed, "dc")):

@@ -5,9 +5,10 @@ from dataclasses import astuple, dataclass, replace
 
 import numpy as np
 
-from gridtwin.arrays import ComplexArray
+from gridtwin.arrays import BoolArray, ComplexArray
 from gridtwin.contingency import factorization, newton
 from gridtwin.contingency.cascade import BaseCase
+from gridtwin.contingency.case import Case
 from gridtwin.contingency.equilibrium import create_reactive_limits, find_sources, get_balancing_capacities, solve_case
 from gridtwin.contingency.generator_rules import ReactiveLimits
 from gridtwin.contingency.network import Network
@@ -17,6 +18,7 @@ from gridtwin.contingency.violations import Thresholds
 from gridtwin.jit import compile_kernel
 from gridtwin.model.grid import BranchKind, get_end_rating_voltages
 from gridtwin.model.power_flow import MIN_VOLTAGE_PU, solve_linear_flows
+from gridtwin.model.tables import compute_group_starts
 
 COUPLER_REACTANCE_PU = 1e-6
 FIT_STEP_PU = 0.05
@@ -38,10 +40,17 @@ class OutageState:
     has_collapsed: bool = False
 
 
-def _separate_coupled_buses(base: BaseCase) -> BaseCase:
-    """Return the same state with a small reactance in each coupler, whose flow and outage are then a line's."""
+def _find_modelled_couplers(case: Case) -> BoolArray:
+    """Return the closed couplers of each node in which one has a rating or is no switch. Other nodes stay merged."""
+    branches, node = case.grid.branches, case.network.structure.bus_node[case.network.ends[0]]
+    is_coupler = case.network.is_conducting & (branches.kind == BranchKind.COUPLER)
+    is_needed = is_coupler & ((branches.switch_kind == 0) | np.isfinite(branches.rating_mva))
+    return np.asarray(is_coupler & np.isin(node, node[is_needed]))
+
+
+def _separate_coupled_buses(base: BaseCase, is_coupler: BoolArray) -> BaseCase:
+    """Return the same state with a small reactance in these couplers, whose flows and outages are then a line's."""
     case, branches = base.case.copy(), base.case.grid.branches
-    is_coupler = branches.kind == BranchKind.COUPLER
     reactance_pu = np.where(is_coupler, COUPLER_REACTANCE_PU / base.coupler_split.admittance, branches.reactance_pu)
     lines = replace(
         branches,
@@ -51,7 +60,7 @@ def _separate_coupled_buses(base: BaseCase) -> BaseCase:
         shift_deg=branches.shift_deg * ~is_coupler,
     )
     # The setpoints take the couplers' voltage drops, so that the generators of coupled buses keep their outputs.
-    rows, bus_count = np.flatnonzero(is_coupler & case.network.is_conducting), len(case.load_mva)
+    rows, bus_count = np.flatnonzero(is_coupler), len(case.load_mva)
     first, second = case.network.ends[:, rows]
     current_pu = base.solution.flow_mva[0, rows].imag / np.maximum(base.solution.magnitude_pu[first], MIN_VOLTAGE_PU)
     current_pu = np.nan_to_num(current_pu) / case.grid.base_mva
@@ -96,8 +105,8 @@ class BatchSolver:
 
     def __init__(self, base: BaseCase, thresholds: Thresholds) -> None:
         is_solved = base.solution.magnitude_pu > 0
-        if (base.case.network.is_conducting & (base.case.grid.branches.kind == BranchKind.COUPLER)).any():
-            base = _separate_coupled_buses(base)
+        if (is_coupler := _find_modelled_couplers(base.case)).any():
+            base = _separate_coupled_buses(base, is_coupler)
         self._base, case, structure = base, base.case, base.case.network.structure
         self._is_solved = is_solved & (base.solution.magnitude_pu > 0)
         self._node_bus, self._unit_node = structure.node_bus, structure.bus_node[case.generators.bus_index]
@@ -106,8 +115,12 @@ class BatchSolver:
         self._is_external = ~np.isnan(case.held_angle_rad) & case.generators.is_in_service
         self._capacity_mw = get_balancing_capacities(case)
         self._linearize_case()
-        self._monitor = self._create_monitor(thresholds)
-        node_count = len(self._node_bus)
+        self._thresholds, self._monitor, node_count = thresholds, self._create_monitor(thresholds), len(self._node_bus)
+        self._node_buses, self._node_start = (
+            np.argsort(structure.bus_node, kind="stable"),
+            compute_group_starts(structure.bus_node, node_count),
+        )
+        self._has_impedance = case.network.is_conducting & (case.grid.branches.kind != BranchKind.COUPLER)
         self._batch = iteration.Batch(
             create_lane_array(node_count, 2), create_lane_array(node_count, 2), create_lane_array(3)
         )
@@ -130,20 +143,22 @@ class BatchSolver:
         flags[self._references[np.unique(island[is_regulating & ~self._is_held[island]])]] |= newton.REFERENCE
         self._flags, self._jacobian = flags, case.network.create_jacobian(np.float64)
         graph, pattern, nodes, admittance, rows, points, load_slope, factor = self._jacobian
-        dependence = _fit_voltage_dependence(self._base)[self._node_bus]
+        dependence = np.zeros((len(voltage), 2), np.complex128)
+        np.add.at(dependence, case.network.structure.bus_node, _fit_voltage_dependence(self._base))
         load_slope[:], is_dependent = dependence[:, 0] * np.abs(voltage), dependence.any(axis=1)
         newton.renew_branches(graph, voltage, 0.0, points, factor.error)
         newton.renew_columns(self._jacobian, voltage, flags, 0.0, compensation.REGULATION_PU)
         power, depth = np.empty_like(voltage), _compute_depths(pattern)
         newton.compute_injections(graph, rows, voltage, nodes, power)
+        is_entry = rows.mutual != 0  # Most branches of a node-breaker model are switches, which have none.
         inverse = np.repeat(factor.inverse_diagonal, np.diff(pattern.column_start), axis=0).reshape(-1, 2, 2)
         self._linearization = passes.Linearization(
             ends=graph.ends,
-            incident_start=graph.incident_start,
-            neighbours=graph.neighbours,
+            incident_start=np.r_[0, np.cumsum(is_entry)][graph.incident_start].astype(np.uint32),
+            neighbours=graph.neighbours[is_entry],
             admittance=admittance,
             diagonal=rows.diagonal,
-            mutual=rows.mutual,
+            mutual=rows.mutual[is_entry],
             voltage=voltage,
             power=power,
             dependent_nodes=np.flatnonzero(is_dependent).astype(np.int32),
@@ -165,15 +180,35 @@ class BatchSolver:
         rating_voltage_pu = get_end_rating_voltages(grid.branches)
         is_current, is_solved = rating_voltage_pu >= 0, self._is_solved
         scale = 100 * grid.base_mva / grid.branches.rating_mva * np.where(is_current, rating_voltage_pu, 1)
-        voltages = np.where(is_solved, np.maximum(astuple(thresholds)[1:], 0), np.nan)
-        capacity = LANE_COUNT * (len(grid.branches) + 2 * len(grid.buses))
+        weight = np.nan_to_num(scale * is_solved[ends]) ** 2
+        # A node has the narrowest limits of its buses.
+        bus_node, signs = self._base.case.network.structure.bus_node, np.array([1, -1, 1, -1])
+        narrowest = np.full((len(self._node_bus), 4), -np.inf)
+        np.maximum.at(narrowest, bus_node, np.column_stack(astuple(thresholds)[1:]) * signs)
+        voltages = np.where(is_solved[self._node_bus, None], np.maximum(narrowest * signs, 0), np.nan)
+        rated_rows = np.flatnonzero(weight.any(axis=0)).astype(np.int32)
+        capacity = LANE_COUNT * (len(rated_rows) + 2 * len(self._node_bus))
         return passes.Monitor(
-            np.ascontiguousarray(np.nan_to_num(scale * is_solved[ends]).T ** 2),
+            rated_rows,
+            np.ascontiguousarray(weight.T),
             np.ascontiguousarray(is_current.T),
             thresholds.loading_percent**2,
-            np.ascontiguousarray(voltages.T[self._node_bus] ** 2),
+            voltages**2,
             *(create_lane_array(4), np.empty((capacity, 3), np.int32), np.empty(capacity), 0),
         )
+
+    def _list_violated_elements(self, kind: int, element: int, value: float) -> list[int]:
+        """`element` is a branch, or a node, whose buses may have different limits."""
+        if kind == passes.OVERLOAD:
+            return [element]
+        buses, thresholds = (
+            self._node_buses[self._node_start[element] : self._node_start[element + 1]],
+            self._thresholds,
+        )
+        is_violated = (
+            value < thresholds.low_pu[buses] if kind == passes.UNDER_VOLTAGE else value > thresholds.high_pu[buses]
+        )
+        return list(buses[is_violated].tolist())
 
     def _select_island(self, index: int) -> None:
         case, generators, linearization = self._base.case, self._base.case.generators, self._linearization
@@ -228,7 +263,7 @@ class BatchSolver:
         lanes, lost_branch[: len(branches)] = self._lanes[: len(branches)], branches
         for lane, branch, generator in zip(lanes, branches, generators, strict=True):
             lane.branch, lane.unit = branch, -1 if generator < 0 else self._unit_position[generator]
-            is_in_service = lane.unit >= 0 if branch < 0 else network.is_conducting[branch]
+            is_in_service = lane.unit >= 0 if branch < 0 else self._has_impedance[branch]
             lane.status = iteration.ITERATING if is_in_service else iteration.UNSOLVED
         inputs = self._linearization, self._island, self._island_limits, network.bus_graph
         iteration.solve_batch(*inputs, self._batch, self._lanes)
@@ -237,9 +272,7 @@ class BatchSolver:
         findings, values = monitor.findings[: monitor.finding_count], monitor.values[: monitor.finding_count]
         is_kept = np.array([lane.status == iteration.SOLVED for lane in self._lanes])[findings[:, 0]]
         for (index, kind, element), value in zip(findings[is_kept].tolist(), values[is_kept].tolist(), strict=True):
-            violations[index].append(
-                (kind, element if kind == passes.OVERLOAD else int(self._node_bus[element]), value)
-            )
+            violations[index] += [(kind, row, value) for row in self._list_violated_elements(kind, element, value)]
         return [
             OutageState(
                 loading, low, high, lane.lost_load_mw, lane.lost_generation_mw, found, loading > 100 or is_beyond > 0

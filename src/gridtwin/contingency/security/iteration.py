@@ -126,8 +126,9 @@ def _start_outage(base: Linearization, island: Island, limits: ReactiveLimits, g
     if branch >= 0:
         island.is_conducting[branch] = False
         for bus in find_separated_buses(graph, island.is_conducting, branch):
-            lane.dead_nodes[lane.dead_count], lane.is_dead[island.bus_node[bus]] = island.bus_node[bus], True
-            lane.dead_count, lane.lost_load_mw = lane.dead_count + 1, lane.lost_load_mw + island.bus_load_mw[bus]
+            node, lane.lost_load_mw = island.bus_node[bus], lane.lost_load_mw + island.bus_load_mw[bus]
+            if not lane.is_dead[node]:
+                lane.dead_nodes[lane.dead_count], lane.is_dead[node], lane.dead_count = node, True, lane.dead_count + 1
         island.is_conducting[branch] = True
         for side in range(2):
             near, far = base.voltage[base.ends[branch, side]], base.voltage[base.ends[branch, 1 - side]]

@@ -60,6 +60,7 @@ class Linearization(Struct):
 class Monitor(Struct):
     """The limits to check, and what the last check found."""
 
+    rated_branches: IndexArray
     loading_weight: FloatArray
     """Shape (branch_count, 2): the squared loading in percent, over the squared power or current at each end."""
     is_current_rating: BoolArray
@@ -182,7 +183,7 @@ def check_limits(base: Linearization, voltage: FloatArray, lost_branch: FloatArr
     """Check all but each lane's `lost_branch`, and the nodes whose voltage is NaN with their branches."""
     lost, squares, monitor.finding_count = load_lanes(lost_branch, 0), monitor.extremes[0], 0
     zero = highest_loading = highest = is_beyond = fill_lanes(0.0)
-    for branch in range(len(base.ends)):
+    for branch in monitor.rated_branches:
         loading = zero
         for side in range(2):
             near, far = load_pair(voltage, base.ends[branch, side]), load_pair(voltage, base.ends[branch, 1 - side])
