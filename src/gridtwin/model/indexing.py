@@ -40,14 +40,16 @@ def index_system(
 
 def _find_targets(sensors: Sensors, sensor_area: IndexArray) -> tuple[IndexArray, IndexArray, IndexArray]:
     """Return each sensor's quantity or breaker row, and the first sensor of each quantity and of each breaker."""
-    key = (
-        (sensor_area.astype(np.int64) * len(SensorKind) + QUANTITY_KINDS[sensors.kind]) << 32
-    ) + 2 * sensors.element_index
-    key += sensors.side
-    target_index = np.empty(len(sensors), np.int32)
-    first_sensors = []
-    is_breaker = sensors.kind == SensorKind.BREAKER
-    for rows in (np.flatnonzero(~is_breaker), np.flatnonzero(is_breaker)):
-        _, first_row, target_index[rows] = np.unique(key[rows], return_index=True, return_inverse=True)
-        first_sensors.append(rows[first_row].astype(np.int32))
-    return target_index, first_sensors[0], first_sensors[1]
+    kind = QUANTITY_KINDS[sensors.kind]
+    end_count = 2 * int(sensors.element_index.max(initial=0)) + 2
+    key = kind.astype(np.int64) * end_count + (2 * sensors.element_index + sensors.side)
+    # A table of all keys takes a quarter of the time of sorting the sensors. Those of one key are in one area.
+    rows = np.full(len(SensorKind) * end_count, len(sensors), np.int32)
+    np.minimum.at(rows, key, np.arange(len(sensors), dtype=np.int32))
+    first_sensors = rows[rows < len(sensors)]
+    first_sensors = first_sensors[np.argsort(sensor_area[first_sensors], kind="stable")]
+    is_breaker = kind[first_sensors] == SensorKind.BREAKER
+    quantity_sensor, breaker_sensor = first_sensors[~is_breaker], first_sensors[is_breaker]
+    for first in (quantity_sensor, breaker_sensor):
+        rows[key[first]] = np.arange(len(first), dtype=np.int32)
+    return rows[key], quantity_sensor, breaker_sensor

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array, RecordArray
+from gridtwin.model.catalog import get_keys
 from gridtwin.model.frame import Evidence
 from gridtwin.model.graph import find_components, find_group_maxima
 from gridtwin.model.grid import find_shunt_buses, get_end_buses, has_switches
@@ -29,11 +30,12 @@ def find_areas(starts: IndexArray, rows: NDArray[Any]) -> IndexArray:
 
 def localize_rows(starts: IndexArray, rows: NDArray[Any], areas: IndexArray | None = None) -> IndexArray:
     """Return `rows` relative to their area. That is -1 for -1, and for a row outside its item of `areas`."""
-    if starts[-1] == 0:
-        return np.full(len(rows), -1, np.int32)
-    own_areas = find_areas(starts, rows)
-    is_valid = (rows >= 0) if areas is None else (rows >= 0) & (own_areas == areas)
-    return np.where(is_valid, rows - starts[own_areas], -1).astype(np.int32)
+    if areas is not None:
+        return np.where((starts[areas] <= rows) & (rows < starts[areas + 1]), rows - starts[areas], -1).astype(np.int32)
+    local_rows = np.arange(starts[-1] + 1, dtype=np.int32)
+    local_rows[:-1] -= np.repeat(starts[:-1], np.diff(starts))
+    local_rows[-1] = -1
+    return local_rows.take(rows)
 
 
 def map_bus_quantities(system: System, kind: SensorKind) -> IndexArray:
@@ -96,6 +98,7 @@ class SwitchGroups:
         is_closed = self._is_end_closed[system.breakers.branch_index, system.breakers.side]
         self.normal_positions: ByteArray = (self._is_manual * (layout.OPEN + is_closed)).astype(np.uint8)
         """For each breaker: the position that a manual point assumes, or else UNKNOWN."""
+        self._index_sensors()
         self.area_edges = _list_area_edges(system, self.normal_positions)
         self.has_load: BoolArray = ~grid.buses.is_zero_injection
         is_switch = self._find_switches()
@@ -126,6 +129,20 @@ class SwitchGroups:
         self._create_tables()
         self.can_split = self._find_splittable_groups()
         """False for a group in which a wrong status can only cut off single terminals, as its bay breakers do."""
+
+    def _index_sensors(self) -> None:
+        """Derive what every reduction needs of the sensors."""
+        system, sensors, grid = self.system, self.system.sensors, self.system.grid
+        self.keys = get_keys(system)
+        starts = np.cumsum([0, len(grid.buses), len(grid.branches), len(grid.shunt_steps)], dtype=np.int32)
+        self.sensor_element: IndexArray = starts[ELEMENT_TYPES[sensors.kind]] + sensors.element_index
+        """A row of the tables of all ElementTypes, concatenated."""
+        is_status, targets = sensors.kind == SensorKind.BREAKER, system.sensor_target_index
+        self.statuses = np.flatnonzero(is_status)[np.argsort(targets[is_status], kind="stable")]
+        self.status_start = compute_group_starts(targets[is_status], len(system.breakers))
+        """For each breaker, its first item of `statuses`, which are sensors."""
+        self.quantity_sensor = np.zeros(len(system.quantities), np.int32)
+        self.quantity_sensor[targets[~is_status]] = np.flatnonzero(~is_status)
 
     def _find_splittable_groups(self) -> BoolArray:
         counts = {

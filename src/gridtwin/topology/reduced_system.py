@@ -8,12 +8,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridtwin.arrays import BoolArray, IndexArray
-from gridtwin.model.catalog import get_keys
 from gridtwin.model.grid import Branches, BranchKind, Buses, Grid, get_end_buses
 from gridtwin.model.indexing import index_system
-from gridtwin.model.sensors import ELEMENT_TYPES, ElementType, SensorKind, Sensors
+from gridtwin.model.sensors import Sensors
 from gridtwin.model.system import System, get_gateway_areas
-from gridtwin.model.tables import compute_group_starts, invert_permutation, select_rows
+from gridtwin.model.tables import invert_permutation, select_rows
 from gridtwin.topology import layout
 from gridtwin.topology.groups import SwitchGroups, find_areas
 
@@ -120,30 +119,34 @@ def _reduce_sensors(
 ) -> tuple[Sensors, RowMap]:
     """A bay breaker has a copy of each sensor of its group's `group_breaker`."""
     system, sensors = groups.system, groups.system.sensors
-    element_type, element_index = ELEMENT_TYPES[sensors.kind], np.array(sensors.element_index, np.int32)
-    for table, targets in ((ElementType.BUS, bus_index), (ElementType.BRANCH, branches.targets)):
-        is_selected = element_type == table
-        element_index[is_selected] = targets[element_index[is_selected]]
-    statuses = np.flatnonzero(sensors.kind == SensorKind.BREAKER)
-    statuses = statuses[np.argsort(system.sensor_target_index[statuses], kind="stable")]
-    starts = compute_group_starts(system.sensor_target_index[statuses], len(system.breakers))
+    tables = (
+        bus_index,
+        branches.targets,
+        np.arange(len(system.grid.shunt_steps)),
+        np.arange(len(system.grid.generators)),
+    )
+    element_index = np.concatenate(tables, dtype=np.int32)[groups.sensor_element]
     terminals = np.flatnonzero(terminal_branch >= 0)
     breakers = groups.group_breaker[groups.bus_group[groups.bays.bus[terminals]]]
-    counts = starts[breakers + 1] - starts[breakers]
+    counts = groups.status_start[breakers + 1] - groups.status_start[breakers]
     terminals = np.repeat(terminals, counts)
-    templates = statuses[np.arange(len(terminals)) + np.repeat(starts[breakers] - (np.cumsum(counts) - counts), counts)]
-    kept = np.flatnonzero(element_index >= 0)
-    rows = np.concatenate([kept, templates])
-    order = np.argsort(rows, kind="stable")
+    offsets = np.repeat(groups.status_start[breakers] - (np.cumsum(counts) - counts), counts)
+    templates = groups.statuses[np.arange(len(terminals)) + offsets]
+    order = np.argsort(templates, kind="stable")
+    terminals, templates, kept = terminals[order], templates[order], np.flatnonzero(element_index >= 0)
+    is_copy = np.ones(len(kept) + len(templates), np.bool_)
+    added = np.searchsorted(kept, templates, side="right") + np.arange(len(templates))
+    is_copy[added], rows = False, np.empty(len(is_copy), np.intp)
+    rows[is_copy], rows[added] = kept, templates
     reduced = select_rows(
         sensors,
-        rows[order],
+        rows,
         id=np.zeros(len(rows), "S1"),
-        element_index=np.concatenate([element_index[kept], terminal_branch[terminals]])[order],
-        side=np.concatenate([sensors.side[kept], groups.bays.side[terminals].astype(np.uint8)])[order],
+        element_index=element_index[rows],
         is_manual=np.zeros(len(rows), np.bool_),
     )
-    return reduced, _map_rows(rows[order], order < len(kept), len(sensors))
+    reduced.element_index[added], reduced.side[added] = terminal_branch[terminals], groups.bays.side[terminals]
+    return reduced, _map_rows(rows, is_copy, len(sensors))
 
 
 def reduce_system(groups: SwitchGroups, is_expanded: BoolArray) -> ReducedSystem:
@@ -163,7 +166,7 @@ def reduce_system(groups: SwitchGroups, is_expanded: BoolArray) -> ReducedSystem
     )
     bus_area = find_areas(whole.partition.bus_start, bus_map.sources)
     system = index_system(reduced_grid, sensors, bus_area, get_gateway_areas(whole), whole.partition.merge_children)
-    keys = get_keys(whole)
+    keys = groups.keys
     branch_key = keys.branch_key[branch_map.sources]
     is_coupler = (terminal_branch >= 0) & (groups.bays.kind == layout.SATELLITE)
     satellite_id = grid.buses.id[groups.bays.bus[is_coupler]]

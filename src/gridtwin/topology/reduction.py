@@ -60,9 +60,7 @@ class Reduction:
         end_breakers, partition = map_end_breakers(system), system.partition
         breaker_branch = reduced.branches.targets[whole.breakers.branch_index]
         breaker_rows = np.where(breaker_branch >= 0, end_breakers[breaker_branch, whole.breakers.side], -1)
-        analog = np.flatnonzero(whole.sensors.kind != SensorKind.BREAKER)
-        quantity_rows = np.zeros(len(whole.quantities), np.int32)
-        quantity_rows[whole.sensor_target_index[analog]] = system.sensor_target_index[reduced.sensors.targets[analog]]
+        quantity_rows = system.sensor_target_index[reduced.sensors.targets[groups.quantity_sensor]]
         has_bay = np.zeros(len(whole.grid.branches), np.bool_)
         has_bay[groups.bays.branch[(reduced.terminal_branch >= 0) & (groups.bays.branch >= 0)]] = True
         group_table = groups.groups.copy()
