@@ -43,6 +43,9 @@ def concatenate_tables(tables: Sequence[Table]) -> Table:
 
 
 def encode_text(values: Iterable[str]) -> TextArray:
+    values = list(values)
+    if all(map(str.isascii, values)):  # NumPy encodes these three times as fast.
+        return np.array(values, dtype=np.bytes_)
     return np.array([value.encode(errors="replace") for value in values], dtype=np.bytes_)
 
 

@@ -1,7 +1,9 @@
 """The child process: `python -m gridtwin.model.importers.powsybl.extraction MODEL TABLES.npz`."""
 
+import os
 import sys
 import zipfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -83,6 +85,7 @@ def extract_tables(path: Path, directory: Path) -> Tables:
 
     measurements = xml_content.MeasurementReader()
     copy, xiidm = _copy_input(path, directory, measurements)
+    details = None if xiidm is None else ThreadPoolExecutor(1).submit(xml_content.read_node_details, xiidm)
     try:
         network = pypowsybl.network.load(copy)
     except pypowsybl.PyPowsyblError as error:
@@ -101,9 +104,11 @@ def extract_tables(path: Path, directory: Path) -> Tables:
     if "BUS_BREAKER" in kinds:
         attributes = ["name", "voltage_level_id", "v_mag", "v_angle", "fictitious_p0", "fictitious_q0"]
         tables["configured_buses"] = _convert_frame(network.get_bus_breaker_view_buses(attributes=attributes))
-    if xiidm is None:
+    if details is None:
         xiidm = network.save_to_string("XIIDM").encode() if "NODE_BREAKER" in kinds else b""
-    tables["internal_connections"], tables["node_injections"] = xml_content.read_node_details(xiidm)
+        tables["internal_connections"], tables["node_injections"] = xml_content.read_node_details(xiidm)
+    else:
+        tables["internal_connections"], tables["node_injections"] = details.result()
     tables["slacks"] = _convert_frame(network.get_extensions("slackTerminal"))
     tables["positions"] = _convert_frame(network.get_extensions("substationPosition"))
     tables["measurements"] = measurements.create_table()
@@ -114,8 +119,10 @@ def extract_tables(path: Path, directory: Path) -> Tables:
 
 
 if __name__ == "__main__":
+    sys.modules["pandapower"] = None  # type: ignore[assignment]  # pypowsybl would spend 2 s on importing it.
     try:
         save_tables(Path(sys.argv[2]), extract_tables(Path(sys.argv[1]), Path(sys.argv[2]).parent))
     except InvalidInputError as refusal:
         print(refusal, file=sys.stderr)
         sys.exit(REFUSAL_STATUS)
+    os._exit(0)  # Freeing a large network takes a second.

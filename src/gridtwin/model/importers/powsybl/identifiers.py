@@ -16,7 +16,7 @@ def derive_ids(source_ids: TextArray) -> Int64Array:
     for row in np.flatnonzero(np.strings.startswith(source_ids, b"B") & (np.strings.str_len(source_ids) < 11)).tolist():
         if texts[row][1:].isdigit() and not texts[row].startswith(b"B0"):
             ids[row] = int(texts[row][1:])
-    while len(np.unique(ids)) < len(ids):
+    while not np.diff(np.sort(ids)).all():
         order = np.lexsort((source_ids, ids))
         ids[order[1:][np.diff(ids[order]) == 0]] += 1
     return ids
