@@ -6,7 +6,7 @@ from gridtwin.model.frame import Evidence
 from gridtwin.topology.layout import CLOSED, OPEN, RESIDENT, UNKNOWN, AreaTables, Group, Need, Scratch
 
 FRESH, OVERRIDE, NO_REPORT = int(Evidence.FRESH), int(Evidence.OVERRIDE), int(Evidence.NONE)
-USEFUL, UNREPORTED, SUSPECT, REQUIRED = int(Need.USEFUL), int(Need.UNREPORTED), int(Need.SUSPECT), int(Need.REQUIRED)
+USEFUL, UNDECIDED, SUSPECT, REQUIRED = int(Need.USEFUL), int(Need.UNDECIDED), int(Need.SUSPECT), int(Need.REQUIRED)
 
 
 @compile_inline
@@ -158,7 +158,7 @@ def classify_bays(group: Group, scratch: Scratch, has_unknown: bool) -> int:
         if visit.component == main and first.section == terminal.section:
             bay.position = CLOSED
         elif first.terminal_count > 1 or first.section >= 0:
-            bay.position, need = UNKNOWN, max(need, UNREPORTED if may_join_main else REQUIRED)
+            bay.position, need = UNKNOWN, max(need, UNDECIDED if may_join_main else REQUIRED)
         elif may_join_main or (has_unknown and bay.position == UNKNOWN):
             bay.position = UNKNOWN
         else:

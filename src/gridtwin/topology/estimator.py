@@ -21,8 +21,8 @@ from gridtwin.topology.reduction import Reduction
 
 SUSPICION_US = 1_000_000
 """A group is expanded once it has been suspect for this long. A search explains most conflicts sooner."""
-UNREPORTED_SUSPICION_US = 8_000_000
-"""The same while statuses are missing. By then a gateway that has come or gone has all of them, or none."""
+UNDECIDED_US = 8_000_000
+"""The same for an undecided group. By then its gateway has reported every status, or is silent."""
 SUSPICION_INTERVAL_US = 10_000_000
 """The least time from one change of the reduced system to the next for a suspect group. Each restarts the searches."""
 SETTLING_US = 750_000
@@ -83,7 +83,7 @@ class TopologyEstimator:
         self._released: list[Iterator[None]] = []
         self._needs = np.zeros(len(groups.groups), np.uint8)
         """In the latest attempt."""
-        self._suspect_since_us, self._unreported_since_us, self._retained_until_us = np.zeros(
+        self._suspect_since_us, self._undecided_since_us, self._retained_until_us = np.zeros(
             (3, len(groups.groups)), np.int64
         )
         self._activated_at_us = 0
@@ -139,7 +139,7 @@ class TopologyEstimator:
         for table in (
             self._needs,
             self._suspect_since_us,
-            self._unreported_since_us,
+            self._undecided_since_us,
             self._retained_until_us,
             self._memory_mw,
         ):
@@ -204,7 +204,7 @@ class TopologyEstimator:
         await self._agree_on_variant(as_of_us, areas, own_frames, area_worker, worker_index, exchange)
         states = await solve(reduced if self._active is active else self._reduce_frames(own_frames))
         rows = list_area_rows(self._groups.group_start, areas)
-        for times_us, need in ((self._suspect_since_us, Need.SUSPECT), (self._unreported_since_us, Need.UNREPORTED)):
+        for times_us, need in ((self._suspect_since_us, Need.SUSPECT), (self._undecided_since_us, Need.UNDECIDED)):
             since_us = times_us[rows]
             times_us[rows] = (self._needs[rows] >= need) * np.where(since_us > 0, since_us, as_of_us)
         return states
@@ -251,7 +251,7 @@ class TopologyEstimator:
         rows = list_area_rows(self._groups.group_start, areas)
         is_expanded, is_required = self._active.reduction.is_expanded[rows], self._needs[rows] == Need.REQUIRED
         is_due = self._find_due_groups(as_of_us)[rows] & (self._activated_at_us + SUSPICION_INTERVAL_US <= as_of_us)
-        is_needed = is_required | is_due | is_expanded & (self._unreported_since_us[rows] > 0)
+        is_needed = is_required | is_due | is_expanded & (self._undecided_since_us[rows] > 0)
         if len(frames) < len(areas):
             is_needed |= is_expanded & ~np.isin(self._groups.group_area[rows], list(frames))
         # An area that has come from another worker has no time here.
@@ -263,9 +263,9 @@ class TopologyEstimator:
 
     def _find_due_groups(self, as_of_us: int) -> BoolArray:
         """Return the groups whose suspicion has lasted long enough, and that an expansion can help."""
-        suspect_us, unreported_us = self._suspect_since_us, self._unreported_since_us
+        suspect_us, undecided_us = self._suspect_since_us, self._undecided_since_us
         is_due = (suspect_us > 0) & (suspect_us <= as_of_us - SUSPICION_US)
-        is_due |= (unreported_us > 0) & (unreported_us <= as_of_us - UNREPORTED_SUSPICION_US)
+        is_due |= (undecided_us > 0) & (undecided_us <= as_of_us - UNDECIDED_US)
         return np.asarray(is_due & self._groups.can_split)
 
     async def _agree_on_variant(

@@ -43,8 +43,8 @@ class Need(IntEnum):
     NONE = 0
     USEFUL = 1
     """The readings may determine a value that the compact form leaves unknown."""
-    UNREPORTED = 2
-    """As SUSPECT, but some statuses are missing, as they are for seconds whenever a gateway comes or goes."""
+    UNDECIDED = 2
+    """Statuses are missing or doubted, as they are for seconds around most trips and outages of gateways."""
     SUSPECT = 3
     """The readings may show a wrong status that no bay breaker stands for."""
     REQUIRED = 4

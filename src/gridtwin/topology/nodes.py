@@ -11,6 +11,7 @@ from gridtwin.topology.cells import (
     DE_ENERGIZED,
     DETERMINED,
     INFERRED,
+    NO_EVIDENCE,
     OBSERVED,
     REPORTED_DEAD,
     SENSOR_REJECTED,
@@ -20,7 +21,7 @@ from gridtwin.topology.cells import (
     write_unknown,
     write_value,
 )
-from gridtwin.topology.connectivity import SUSPECT, USEFUL, is_assumed
+from gridtwin.topology.connectivity import SUSPECT, UNDECIDED, USEFUL, is_assumed
 from gridtwin.topology.frames import DISAGREEMENT_SIGMAS, is_usable
 from gridtwin.topology.layout import BRANCH_END, CLOSED, OPEN, RESIDENT, SATELLITE, UNKNOWN, Group, Scratch
 from gridtwin.topology.positions import CRITICAL, LIVE_VOLTAGE_PU, Readings, StateTables, has_injection, is_significant
@@ -308,8 +309,10 @@ def write_nodes(
         if section >= 0 and scratch.mains[section].is_valid:
             _copy_voltage(reduced, group.sections[section].bus, state, bus)
         elif section >= 0:
-            withhold_voltage(state, bus, CONTRADICTED if scratch.mains[section].is_disputed else TOPOLOGY_UNKNOWN)
-            need = SUSPECT
+            is_silent = reduced.energized[group.sections[section].bus].reason == NO_EVIDENCE
+            reason = NO_EVIDENCE if is_silent else TOPOLOGY_UNKNOWN
+            withhold_voltage(state, bus, CONTRADICTED if scratch.mains[section].is_disputed else reason)
+            need = max(need, UNDECIDED)
         elif index == component:
             need = max(need, _write_isolated_component(group, scratch, component, readings, reduced, state, age_us))
         else:

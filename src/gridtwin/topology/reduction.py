@@ -6,7 +6,7 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, FloatArray, RecordArray
 from gridtwin.errors import InvalidInputError
-from gridtwin.model.frame import BREAKER_EVIDENCE_DTYPE, QUANTITY_DTYPE, Evidence, Frame, RejectionReason
+from gridtwin.model.frame import BREAKER_EVIDENCE_DTYPE, NO_AGE_US, QUANTITY_DTYPE, Evidence, Frame, RejectionReason
 from gridtwin.model.grid import get_end_buses
 from gridtwin.model.sensors import ElementType, SensorKind
 from gridtwin.model.settings import SETTING_ELEMENT_TYPES
@@ -17,6 +17,8 @@ from gridtwin.model.state import (
     BUS_COLUMNS,
     ENERGIZED_DTYPE,
     REJECTION_DTYPE,
+    Label,
+    Reason,
     SettingKind,
     State,
     ValueFlag,
@@ -31,7 +33,7 @@ from gridtwin.topology.positions import MIN_POWER_PU, Readings, StateTables
 from gridtwin.topology.reduced_system import RowMap, reduce_system
 from gridtwin.topology.warmup import warm_up_kernels
 
-_NO_REJECTIONS = np.zeros(0, REJECTION_DTYPE)
+_NO_ROWS = np.zeros(0, REJECTION_DTYPE)
 
 
 def _get_tables(state: State) -> StateTables:
@@ -169,7 +171,7 @@ class Reduction:
         if (edges := self.groups.area_edges[area]) is not None:
             start, stop = self.groups.system.partition.bus_start[area : area + 2]
             withhold_assumed_isolations(edges, self.groups.has_load[start:stop], whole)
-        earlier = _NO_REJECTIONS if previous is None else previous.rejections
+        earlier = _NO_ROWS if previous is None else previous.rejections
         rejections = self._list_rejections(area, reduced.rejections, frame, whole.breakers, earlier, as_of_us)
         return State(*whole, rejections, self._expand_settings(reduced.settings, needs))
 
@@ -221,11 +223,28 @@ class Reduction:
         """Return a published `state` in the rows of the reduced system."""
         result, reduced = create_unknown_area_state(self.system.partition, area), self._reduced
         states.contract_state(self._areas[area], self._scratch, _get_tables(state), _get_tables(result))
+        self._contract_reports(area, state.breakers, result.breakers)
         settings, element_type = state.settings.copy(), SETTING_ELEMENT_TYPES[state.settings["kind"]]
         for table, targets in ((ElementType.BUS, reduced.bus_index), (ElementType.BRANCH, reduced.branches.targets)):
             settings["element_index"][element_type == table] = targets[settings["element_index"][element_type == table]]
         rejections = _move_sensors(state.rejections, reduced.sensors.targets)
         return replace(result, rejections=rejections, settings=settings[settings["element_index"] >= 0])
+
+    def _contract_reports(self, area: int, breakers: RecordArray, reduced: RecordArray) -> None:
+        """Give the `reduced` breakers the reports that the estimator had, so that no later frame seems to change them."""
+        reports = np.zeros(len(breakers), BREAKER_EVIDENCE_DTYPE)
+        reports["last_report_time_us"], reports["evidence"] = breakers["last_report_time_us"], breakers["evidence"]
+        reports["sensor_position"], reports["change_age_us"] = breakers["last_report_position"], NO_AGE_US
+        is_override = (breakers["evidence"] == Evidence.OVERRIDE) & (breakers["position"] != 0)
+        reports["position"] = np.where(is_override, breakers["position"], breakers["last_report_position"])
+        frame = Frame(np.zeros(len(self._areas[area].quantity_rows), QUANTITY_DTYPE), reports, _NO_ROWS, _NO_ROWS)
+        reports = self.reduce_frame(area, frame, np.zeros(len(self.is_expanded), np.uint8)).breakers
+        reduced["last_report_time_us"], reduced["evidence"] = reports["last_report_time_us"], reports["evidence"]
+        reduced["last_report_position"] = reports["sensor_position"]
+        is_assumed = (reduced["reason"] == Reason.ASSUMED) | (reduced["reason"] == Reason.NO_EVIDENCE)
+        if len(rows := np.flatnonzero(is_assumed & (reports["evidence"] == Evidence.OVERRIDE))):
+            reduced["position"][rows], reduced["label"][rows] = reports["position"][rows], Label.INFERRED
+            reduced["reason"][rows], reduced["flags"][rows] = Reason.OVERRIDE, ValueFlag.OVERRIDE
 
 
 class ReductionCache:

@@ -11,6 +11,7 @@ from gridtwin.topology.cells import (
     BREAKER_OPEN,
     CONTRADICTED,
     DETERMINED,
+    NO_EVIDENCE,
     OBSERVED,
     REPORTED_DEAD,
     write_value,
@@ -19,7 +20,7 @@ from gridtwin.topology.connectivity import (
     FRESH,
     NO_REPORT,
     REQUIRED,
-    UNREPORTED,
+    UNDECIDED,
     USEFUL,
     choose_mains,
     classify_bays,
@@ -63,7 +64,7 @@ from gridtwin.topology.positions import (
 )
 from gridtwin.topology.unchecked import mark_unchecked_values
 
-_OVERRIDE_REASON, _NO_EVIDENCE, _ASSUMED = int(Reason.OVERRIDE), int(Reason.NO_EVIDENCE), int(Reason.ASSUMED)
+_OVERRIDE_REASON, _ASSUMED = int(Reason.OVERRIDE), int(Reason.ASSUMED)
 _SUSPECT = int(Need.SUSPECT)
 
 
@@ -122,7 +123,7 @@ def _expand_group(
     need = _SUSPECT if has_unexplained_readings(group, reduced) else need
     # The estimator would not know more about a group whose gateway is silent, or has restarted with open statuses.
     is_silent = not has_report and get_voltage_age(group, readings.quantities) > MAX_LATENESS_US
-    return min(need, USEFUL if is_silent or not has_closing else UNREPORTED if unknown_count else _SUSPECT)
+    return min(need, USEFUL if is_silent or not has_closing else UNDECIDED if unknown_count else _SUSPECT)
 
 
 @compile_helper
@@ -225,9 +226,9 @@ def _contract_bays(group: Group, scratch: Scratch, state: StateTables, reduced: 
             continue
         reduced.breakers[terminal.breaker] = state.breakers[oldest]
         row = reduced.breakers[terminal.breaker]
-        row.position, row.last_report_position, row.flags = position, position, 0
+        row.position, row.flags = position, 0
         if position == UNKNOWN or row.label == 0:
-            row.position, row.label, row.reason, row.evidence_age_us = UNKNOWN, 0, _NO_EVIDENCE, NO_AGE_US
+            row.position, row.label, row.reason, row.evidence_age_us = UNKNOWN, 0, NO_EVIDENCE, NO_AGE_US
         for column in range(2 if terminal.branch >= 0 and position == OPEN else 0):
             cell = reduced.branches[terminal.branch, 2 * terminal.side + column]
             if cell.value == 0:
