@@ -49,6 +49,7 @@ from gridtwin.topology.nodes import (
     validate_sections,
     withhold_assumed_outages,
     withhold_reported_outages,
+    withhold_voltage,
     write_nodes,
 )
 from gridtwin.topology.positions import (
@@ -273,6 +274,11 @@ def _contract_group(group: Group, scratch: Scratch, state: StateTables, reduced:
             for column in (2, 3):
                 cell = state.buses[group.nodes[terminal.node].bus, column]
                 reduced.buses[group.sections[terminal.section].bus, column] = cell
+    for index in range(len(group.sections)):
+        # A section without a main component has no node to copy from. Reason 0 would mean that its area had no frame.
+        bus, reason = group.sections[index].bus, state.energized[group.nodes[0].bus].reason
+        if reduced.buses[bus, 0].reason == 0 and reason != 0:
+            withhold_voltage(reduced, bus, NO_EVIDENCE)
     _contract_bays(group, scratch, state, reduced)
 
 
