@@ -231,7 +231,7 @@ class Reduction:
         return replace(result, rejections=rejections, settings=settings[settings["element_index"] >= 0])
 
     def _contract_reports(self, area: int, breakers: RecordArray, reduced: RecordArray) -> None:
-        """Give the `reduced` breakers the reports that the estimator had, so that no later frame seems to change them."""
+        """Give the `reduced` breakers the estimator's reports, so that no later frame seems to change them."""
         reports = np.zeros(len(breakers), BREAKER_EVIDENCE_DTYPE)
         reports["last_report_time_us"], reports["evidence"] = breakers["last_report_time_us"], breakers["evidence"]
         reports["sensor_position"], reports["change_age_us"] = breakers["last_report_position"], NO_AGE_US
