@@ -339,6 +339,8 @@ MISFIT_SIGMAS = 4.5
 """Derived: of the sum of squares above its degrees of freedom. Noise exceeds this in one of 20,000 areas."""
 EXTENSION_SIGMAS = 8.0
 """Fitted: a smaller residual that a region cannot explain is an outlier, and does not justify a larger region."""
+MARGINAL_SIGMAS = 8.0
+"""Fitted: on clean data, readings that have hidden a step of under 3 sigma give a hypothesis less in 19 of 20 cases."""
 URGENT_SIGMAS = 12.0
 """Fitted: a smaller normalized residual neither delays a live version nor withholds a value."""
 TRANSIENT_REFRESH_US = 400_000
