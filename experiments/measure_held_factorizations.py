@@ -40,7 +40,7 @@ def main():
 
     def record_change(state, *arguments):
         has_new_modes = variances._record_modes(state._tables, state._modes.copy())
-        changes.setdefault(state.address, np.inf if has_new_modes else sparse.measure_weight_change(state._tables))
+        changes.setdefault(id(state), np.inf if has_new_modes else sparse.measure_weight_change(state._tables))
         request_update(state, *arguments)
         state._needs_variances = True
 

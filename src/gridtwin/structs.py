@@ -12,6 +12,7 @@ from typing import Any, ClassVar, Final, NamedTuple, TypeVar, cast, dataclass_tr
 
 from llvmlite import ir
 from numba import extending, types
+from numba.core import cgutils
 from numba.core.typing.templates import AttributeTemplate
 from numba.np.arrayobj import populate_array
 from numba.np.numpy_support import from_dtype
@@ -19,7 +20,7 @@ from xxhash import xxh3_64_hexdigest
 
 from gridtwin.columns import Columns, ColumnsType
 
-_FORMAT_VERSION = 1
+_FORMAT_VERSION = 2
 """Of the generated code. It is part of each type's name, and so of each kernel's digest."""
 _SCALAR_TYPES: dict[Any, tuple[Any, Any]] = {
     bool: (ctypes.c_bool, types.boolean),
@@ -40,14 +41,8 @@ class Struct(ctypes.Structure):
     Only Python may replace an array or a struct, and not while a kernel runs. Kernels do not see other attributes.
     """
 
-    address: int
     _descriptors: ClassVar[dict[str, Any]]
     _numba_type: ClassVar[Any]
-
-    def __new__(cls, *_arguments: Any, **_options: Any) -> Any:
-        struct = super().__new__(cls)
-        struct.address = ctypes.addressof(struct)
-        return struct
 
     def __reduce__(self) -> Any:
         raise TypeError(f"{type(self).__name__} holds addresses, so it cannot be copied")
@@ -75,7 +70,7 @@ class _Reference:
     def __set__(self, struct: Struct, value: Any) -> None:
         item_type: object
         if isinstance(value, Struct):
-            item_type, address, length = type(value), value.address, 0
+            item_type, address, length = type(value), ctypes.addressof(value), 0
         elif isinstance(value, Columns):
             item_type, address, length = (Columns, value.dtype), value.buffer.ctypes.data, len(value)
         elif value.flags.c_contiguous:
@@ -154,10 +149,12 @@ extending.register_model(StructType)(extending.models.OpaqueModel)
 
 @extending.unbox(StructType)  # type: ignore[untyped-decorator]
 def _unbox_struct(_struct_type: Any, struct: Any, context: Any) -> Any:
-    address = context.pyapi.object_getattr_string(struct, "address")
-    pointer = context.pyapi.long_as_voidptr(address)
-    context.pyapi.decref(address)
-    return extending.NativeValue(pointer, is_error=context.pyapi.c_api_error())
+    # The buffer protocol spares the creation and the lookup of an attribute's name.
+    view = context.pyapi.alloca_buffer()
+    is_error = cgutils.is_not_null(context.builder, context.pyapi.get_buffer(struct, view))
+    pointer = context.builder.load(context.builder.bitcast(view, cgutils.voidptr_t.as_pointer()))  # Its first field.
+    context.pyapi.release_buffer(view)
+    return extending.NativeValue(pointer, is_error=is_error)
 
 
 @extending.infer_getattr

@@ -6,6 +6,7 @@ import numpy as np
 
 from gridtwin.arrays import FloatArray, IndexArray, RecordArray
 from gridtwin.estimation.boundary.blocks import Boundary, BoundaryBlock
+from gridtwin.estimation.boundary.summaries import SUMMARY_SCALARS
 from gridtwin.estimation.checkpoints import (
     AreaHistory,
     CheckpointCodec,
@@ -41,6 +42,7 @@ from gridtwin.estimation.publication import deadbands, relaxation
 from gridtwin.estimation.publication.final_checks import FinalChecks, check_state
 from gridtwin.estimation.publication.settings import SettingLabeller
 from gridtwin.estimation.publication.states import StateBuilder
+from gridtwin.estimation.rounds import Change
 from gridtwin.estimation.solver.structure_cache import RETAINED_STRUCTURE_COUNT, StructureCache
 from gridtwin.estimation.solver.variances import Variances
 from gridtwin.estimation.stages import topology
@@ -344,6 +346,13 @@ class Area:
 
     def describe_solution(self, tie_table: RecordArray) -> None:
         self.solver.describe_solution(tie_table)
+
+    def encode_summary(self, change: Change) -> bytes:
+        """Return the area's row of SUMMARY_DTYPE."""
+        flags, tables = (self.is_cold, self.is_silent, self.inputs.has_frame), self.tables
+        counts = tables.pending_step_count, tables.mean_step_count
+        scalars = SUMMARY_SCALARS.pack(self.progress.residual_score, self.component_count, change, *flags, *counts)
+        return scalars + self.explainer.model_costs.tobytes()
 
     def create_state(self, tie_table: RecordArray, is_grid_silent: bool, tables: StateTables) -> State:
         """Fill `tables`, which are zeros, and return the state that has them."""

@@ -62,9 +62,10 @@ def is_stage(kernel: Any) -> bool:
     return kernel in _stages
 
 
-def _compile_cached(function: Function, **options: bool) -> Function:
+def _compile_cached(function: Function, is_interpretable: bool = False, **options: bool) -> Function:
     """Compile `function` for the argument types of its first call from Python, which every later one must repeat."""
     kernel = create_cached_kernel(function, no_cfunc_wrapper=True, **options)
+    interpretations = _interpretations if is_interpretable else []
 
     target: Callable[..., Any]
 
@@ -82,26 +83,25 @@ def _compile_cached(function: Function, **options: bool) -> Function:
 
     @wraps(kernel, updated=())
     def call_kernel(*arguments: Any) -> Any:
-        return target(*arguments)
+        if not interpretations:
+            return target(*arguments)
+        if _recordings:
+            _recordings[-1][kernel] = tuple(map(numba.typeof, arguments))
+        return function(*arguments)
 
     vars(call_kernel)["_numba_type_"] = create_call_type(kernel)
     return cast(Function, call_kernel)
 
 
 def compile_stage(function: Function) -> Function:
-    """Compile a function that only calls kernels and uses the scalars of structs, so that Python can execute it too."""
-    call_kernel = _compile_cached(function)
-    _stages.add(kernel := vars(call_kernel)["__wrapped__"])
+    """Compile a function that only calls kernels and uses the scalars of structs, so that Python can execute it too.
 
-    def call_stage(*arguments: Any) -> Any:
-        if not _interpretations:
-            return call_kernel(*arguments)
-        if _recordings:
-            _recordings[-1][kernel] = tuple(map(numba.typeof, arguments))
-        return function(*arguments)
-
-    vars(call_stage).update(vars(call_kernel))
-    return cast(Function, call_stage)
+    Unless it returns an array, it omits reference counting, which allocates a header for each array that Python passes.
+    """
+    returns_array = _create_placeholder(function.__annotations__["return"]) is Ellipsis
+    call_stage = _compile_cached(function, True, _nrt=returns_array)
+    _stages.add(vars(call_stage)["__wrapped__"])
+    return call_stage
 
 
 def _register_helper(function: Function, **options: bool) -> Function:

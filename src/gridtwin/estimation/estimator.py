@@ -1,9 +1,7 @@
 """One worker's part of the distributed estimate."""
 
 import asyncio
-import struct
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from dataclasses import dataclass
 
 import numpy as np
 
@@ -13,22 +11,18 @@ from gridtwin.estimation.area import Area
 from gridtwin.estimation.boundary.blocks import Attempt, Boundary, BoundarySolver
 from gridtwin.estimation.boundary.exchange import Exchange, create_tag, gather_all
 from gridtwin.estimation.boundary.merge_tree import MergeTreeSolver
+from gridtwin.estimation.boundary.summaries import WAKE_ROUND_INDEX, GridSummary
 from gridtwin.estimation.explanations.explainer import Budget
-from gridtwin.estimation.explanations.model_errors import LEVEL_COUNT, choose_model_sigma
+from gridtwin.estimation.explanations.model_errors import choose_model_sigma
 from gridtwin.estimation.explanations.region import RegionBuilder
 from gridtwin.estimation.idleness import IdleStates
 from gridtwin.estimation.measurements.lag import compute_step_ratio
-from gridtwin.estimation.network.islands import resolve_islands
 from gridtwin.estimation.network.layout import (
     BOTH_CLOSED,
-    COMPONENT_DTYPE,
-    ISLAND_DTYPE,
-    TIE_END_DTYPE,
     UNREPORTED,
     StateTables,
 )
 from gridtwin.estimation.network.tables import TableBuilder
-from gridtwin.estimation.network.ties import decide_ties
 from gridtwin.estimation.parameters import (
     COLD_ROUND_LIMIT,
     LEADING_SCORE_RATIO,
@@ -41,37 +35,6 @@ from gridtwin.estimation.searches import SearchScheduler
 from gridtwin.model.frame import Frame
 from gridtwin.model.state import ANALOG_DTYPE, BRANCH_COLUMNS, BREAKER_DTYPE, BUS_COLUMNS, ENERGIZED_DTYPE, State
 from gridtwin.model.system import System
-
-_REQUEST_SIZE = struct.Struct("<I")
-_WAKE_ROUND_INDEX = 1 << 9
-"""Of the first exchange's repetition, if only some workers were idle in it."""
-SUMMARY_DTYPE = np.dtype(
-    [
-        ("residual_score", "<f4"),
-        ("component_count", "<i4"),
-        ("change", "<i2"),
-        ("is_cold", "i1"),
-        ("is_silent", "i1"),
-        ("has_frame", "?"),
-        ("model_costs", "<f4", LEVEL_COUNT),
-        ("step_counts", "<f4", 2),
-    ]
-)
-_SUMMARY_BYTES = np.dtype((np.void, SUMMARY_DTYPE.itemsize))
-_TIE_END_BYTES = np.dtype((np.void, TIE_END_DTYPE.itemsize))
-_COMPONENT_BYTES = np.dtype((np.void, COMPONENT_DTYPE.itemsize))
-"""NumPy copies opaque items many times faster than structured ones."""
-
-
-@dataclass(frozen=True)
-class _Assignment:
-    key: tuple[bytes, int]
-    worker_areas: dict[int, IndexArray]
-    worker_slots: dict[int, IndexArray]
-    shared_slots: dict[int, IndexArray]
-    """For each neighbouring worker: this worker's ends of the ties between the two."""
-    far_slots: dict[int, IndexArray]
-    """For each neighbouring worker: its ends of those ties."""
 
 
 def _normalize_frames(areas: list[Area], frames: Mapping[int, Frame | None]) -> dict[int, Frame | None]:
@@ -121,11 +84,8 @@ class Estimator:
         """The areas whose search had not ended when the latest attempt did."""
         self.joined_tables: StateTables
         """The latest attempt's states are views of these, in the order of their areas."""
-        self._assignment = _Assignment((b"", -1), {}, {}, {}, {})
-        self._summaries = np.zeros(boundary.area_count, SUMMARY_DTYPE)
-        self._tie_table = np.zeros(len(boundary.slot_area), TIE_END_DTYPE)
-        self._slot_accepted = np.zeros(len(boundary.slot_area), np.uint8)
-        self._base = np.zeros((len(boundary.bus_index), 2))
+        self._grid = GridSummary(boundary, self._builder)
+        self._summaries, self._tie_table, self._base = self._grid.areas, self._grid.tie_table, self._grid.base
         self._neighbours = np.unique(np.stack([boundary.slot_area, boundary.slot_area[boundary.far_slot]]), axis=1)
 
     def prepare(self, areas: Iterable[int]) -> None:
@@ -155,7 +115,7 @@ class Estimator:
         """Forget every estimate and verdict, so that the next result equals that of a new estimator."""
         self._searches, self.model_sigma, self._checkpoints, self._preloaded = None, 0.0, {}, {}
         self._idle.clear()
-        self._tie_table["supply_time_ms"] = 0
+        self._grid.forget_restorations()
         for area in self._areas.values():
             area.reset()
 
@@ -199,19 +159,19 @@ class Estimator:
         """
         attempt = Attempt(area_worker, worker_index, exchange)
         self._searches = None
-        self._update_assignment(area_worker, worker_index)
-        if worker_index not in self._assignment.worker_areas:
+        self._grid.update_assignment(area_worker, worker_index)
+        if worker_index not in self._grid.worker_areas:
             return {}
-        areas = [self.get_area(index) for index in self._assignment.worker_areas[worker_index].tolist()]
+        areas = [self.get_area(index) for index in self._grid.worker_areas[worker_index].tolist()]
         first_round_index, idle = 0, self._idle
         if is_live and idle.is_idle and idle.can_repeat(as_of_us, _normalize_frames(areas, frames)):
             # An empty payload says so. Unless all are empty, this worker loads its frames and all exchange again.
-            workers = list(self._assignment.worker_areas)
+            workers = list(self._grid.worker_areas)
             payloads, _ = await gather_all(exchange, workers, worker_index, create_tag(0, 0), b"", {})
             if not any(payloads.values()):
                 idle.as_of_us, idle.is_repeating, self.unexplained_areas = as_of_us, True, []
                 return dict(idle.states)
-            first_round_index = _WAKE_ROUND_INDEX
+            first_round_index = WAKE_ROUND_INDEX
         for area in areas if idle.is_repeating else ():
             if area.index in idle.states:
                 area.repeat_frame(idle.as_of_us, self._tie_table)
@@ -228,7 +188,7 @@ class Estimator:
                 area.load_frame(frames.get(area.index), int(as_of_us), self._tie_table, is_live)
             if area.is_cold:
                 await asyncio.sleep(0)
-        searches, workers = SearchScheduler(self._regions, attempt, areas), list(self._assignment.worker_areas)
+        searches, workers = SearchScheduler(self._regions, attempt, areas), list(self._grid.worker_areas)
         if is_live:
             self._searches = searches
         else:
@@ -252,11 +212,16 @@ class Estimator:
                 round_limit = min(round_limit, round_index + WARM_ROUND_LIMIT)
             remaining_count = round_limit - 1 - round_index
             current = Round(round_index, remaining_count, is_live, is_exact, is_settled, budget.solve_count > 0)
-            changes = []
+            summaries = []
             for area in areas:
-                changes.append(area.solver.review_solution(current, self._tie_table, self._base))
+                change = area.solver.review_solution(current, self._tie_table, self._base)
                 area.describe_solution(self._tie_table)
-            await self._exchange_summaries(attempt, areas, changes, 2 * round_index + 1)
+                summaries.append(area.encode_summary(change))
+            self._accept_requests(
+                await self._grid.exchange_solutions(
+                    attempt, 2 * round_index + 1, b"".join(summaries), self._create_request()
+                )
+            )
             self.round_count = round_index + 1
             self._update_model_sigma(areas, is_live)
             is_changed = self._summaries["change"] != Change.NONE
@@ -356,100 +321,28 @@ class Estimator:
     def _explain_residuals(self, areas: list[Area]) -> None:
         scores = self._summaries["residual_score"]
         if scores.any():
-            nearby_scores = np.zeros(len(scores), np.float32)
+            nearby_scores = np.zeros(len(scores))
             np.maximum.at(nearby_scores, self._neighbours[0], scores[self._neighbours[1]])
             for area in areas:
                 if scores[area.index] > LEADING_SCORE_RATIO * nearby_scores[area.index]:
                     area.solver.explain_residuals()
 
-    def _update_assignment(self, area_worker: IndexArray, worker_index: int) -> None:
-        if len(area_worker) != self._boundary.area_count:
-            raise InvalidInputError(f"area_worker has {len(area_worker)} items; expected {self._boundary.area_count}")
-        key = (area_worker.tobytes(), worker_index)
-        if key != self._assignment.key:
-            slot_worker = area_worker[self._boundary.slot_area]
-            far_worker = slot_worker[self._boundary.far_slot]
-            is_own, is_far_own = slot_worker == worker_index, far_worker == worker_index
-            workers, neighbours = np.unique(area_worker).tolist(), np.unique(far_worker[is_own & ~is_far_own]).tolist()
+    def _create_request(self) -> bytes:
+        return b"" if self._searches is None else self._searches.create_request()
 
-            def find_indices(mask: BoolArray) -> IndexArray:
-                return np.flatnonzero(mask).astype(np.int32)
-
-            self._assignment = _Assignment(
-                key,
-                {worker: find_indices(area_worker == worker) for worker in workers},
-                {worker: find_indices(slot_worker == worker) for worker in workers},
-                {worker: find_indices(is_own & (far_worker == worker)) for worker in neighbours},
-                {worker: find_indices(is_far_own & (slot_worker == worker)) for worker in neighbours},
-            )
-
-    async def _exchange_summaries(
-        self, attempt: Attempt, areas: list[Area], changes: list[Change], round_index: int, suffix: bytes = b""
-    ) -> dict[int, memoryview]:
-        """Complete the tables of summaries and tie ends, and return every worker's `suffix`.
-
-        Without a suffix, which only the topology has, a worker gets just the far ends of its own ties. The
-        requests for the evidence of live searches travel along.
-        """
-        assignment, worker = self._assignment, attempt.worker_index
-        tie_table = self._tie_table.view(_TIE_END_BYTES)
-        rows = np.empty(len(areas), SUMMARY_DTYPE)
-        rows["residual_score"], rows["change"] = [area.progress.residual_score for area in areas], changes
-        rows["component_count"] = [area.component_count for area in areas]
-        rows["is_cold"], rows["is_silent"] = [area.is_cold for area in areas], [area.is_silent for area in areas]
-        rows["has_frame"] = [area.inputs.has_frame for area in areas]
-        rows["model_costs"] = [area.explainer.model_costs for area in areas]
-        rows["step_counts"] = [(area.tables.pending_step_count, area.tables.mean_step_count) for area in areas]
-        request = b"" if self._searches is None else self._searches.create_request()
-        shared = _REQUEST_SIZE.pack(len(request)) + request + rows.tobytes()
-        private: dict[int, bytes] = {}
-        if suffix:
-            shared += tie_table[assignment.worker_slots[worker]].tobytes() + suffix
-        else:
-            private = {peer: tie_table[slots].tobytes() for peer, slots in assignment.shared_slots.items()}
-        workers, tag = list(assignment.worker_areas), create_tag(round_index, 0)
-        payloads, far_ends = await gather_all(attempt.exchange, workers, worker, tag, shared, private)
-        if not all(payloads.values()):
-            tag = create_tag(_WAKE_ROUND_INDEX, 0)
-            payloads, far_ends = await gather_all(attempt.exchange, workers, worker, tag, shared, private)
-        for peer, ends in far_ends.items():
-            tie_table[assignment.far_slots[peer]] = np.frombuffer(ends, _TIE_END_BYTES)
-        summaries, suffixes = self._summaries.view(_SUMMARY_BYTES), {}
-        for peer, message in payloads.items():
-            request_stop = _REQUEST_SIZE.size + _REQUEST_SIZE.unpack_from(message)[0]
-            request_view, payload = (
-                memoryview(message)[_REQUEST_SIZE.size : request_stop],
-                memoryview(message)[request_stop:],
-            )
-            if request_view and self._searches is not None:
-                self._searches.accept_request(peer, request_view)
-            peer_areas, slots = assignment.worker_areas[peer], assignment.worker_slots[peer]
-            summaries[peer_areas] = np.frombuffer(payload, _SUMMARY_BYTES, len(peer_areas))
-            if suffix:
-                offset = len(peer_areas) * SUMMARY_DTYPE.itemsize
-                tie_table[slots] = np.frombuffer(payload, _TIE_END_BYTES, len(slots), offset)
-                suffixes[peer] = payload[offset + len(slots) * TIE_END_DTYPE.itemsize :]
-        return suffixes
+    def _accept_requests(self, requests: Mapping[int, memoryview]) -> None:
+        for peer, request in requests.items():
+            if request and self._searches is not None:
+                self._searches.accept_request(peer, request)
 
     async def _exchange_topology(self, attempt: Attempt, areas: list[Area], round_index: int) -> Callable[[Area], None]:
         """Agree on ties, islands, angle references and the boundary's base; return the function that applies them."""
-        boundary, tie_table = self._boundary, self._tie_table
-        own_components = b"".join([area.describe_topology(tie_table) for area in areas])
-        parts = await self._exchange_summaries(attempt, areas, [Change.NONE] * len(areas), round_index, own_components)
-        counts = self._summaries["component_count"]
-        starts = np.concatenate([[0], np.cumsum(counts)]).astype(np.int32)
-        component_worker = np.repeat(attempt.area_worker, counts)
-        components = np.empty(starts[-1], COMPONENT_DTYPE)
-        for worker, part in parts.items():
-            components.view(_COMPONENT_BYTES)[component_worker == worker] = np.frombuffer(part, _COMPONENT_BYTES)
-        components["group"] += np.repeat(starts[:-1], counts)
-        slot_component = starts[boundary.slot_area] + tie_table["component"]
-        builder = self._builder
-        ties = decide_ties(builder.tie_ends, builder.tie_branches, tie_table, slot_component, self._slot_accepted)
-        islands = np.zeros(len(components), ISLAND_DTYPE)
-        resolve_islands(components, *ties, islands)
-        self._base[boundary.slot_variable, 0] = tie_table["angle"] + islands["rotation"][slot_component]
-        self._base[boundary.slot_variable, 1] = tie_table["magnitude"]
-        slots = self._slot_accepted, islands["sourceless_age_us"][slot_component]
-        first_islands = starts.tolist()
+        tie_table, slots, components, summaries = self._tie_table, self._grid.slots, [], []
+        for area in areas:
+            components.append(area.describe_topology(tie_table))
+            summaries.append(area.encode_summary(Change.NONE))
+        requests, islands, first_islands = await self._grid.exchange_topology(
+            attempt, round_index, b"".join(summaries), self._create_request(), b"".join(components)
+        )
+        self._accept_requests(requests)
         return lambda area: area.apply_topology(islands, first_islands[area.index], tie_table, slots, self._base)

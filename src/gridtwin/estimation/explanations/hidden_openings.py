@@ -24,6 +24,7 @@ from gridtwin.estimation.network.layout import OPEN, Tables
 from gridtwin.model.frame import NO_AGE_US
 
 _NEVER_US = np.iinfo(np.int64).max
+_NO_BUSES = np.zeros(0, np.int64)
 SUSPICION_TIMEOUT_US = 3 * parameters.STEP_MEMORY_US
 """A refuted suspicion outlasts the baselines from before the refutation, which would hide a second opening."""
 
@@ -57,6 +58,8 @@ class HiddenOpeningDetector:
         self._expiry_times_us = np.zeros(len(is_monitored), np.int64)
         self._change_times_us = np.zeros(len(is_monitored), np.int64)
         """Of the latest change of a monitored injection at or beside each bus; 0 once a search has tested it."""
+        self._has_times = False
+        """Whether either of those may have an item above 0."""
         self._doubted_branches: Int64Array = np.zeros(0, np.int64)
         """Those of the latest search, as indices in the system."""
         self._invented_since_us: dict[int, int] = {}
@@ -64,10 +67,13 @@ class HiddenOpeningDetector:
 
     def list_suspected_buses(self, as_of_us: int) -> Int64Array:
         """The result includes the buses that await a search, since another worker would not see their steps."""
+        if not self._has_times:
+            return _NO_BUSES
+        self._has_times = bool(self._expiry_times_us.any() or self._change_times_us.any())
         return ((self._expiry_times_us > as_of_us) | (self._change_times_us > 0)).nonzero()[0]
 
     def add_suspected_buses(self, buses: Int64Array) -> None:
-        self._expiry_times_us[buses] = _NEVER_US
+        self._expiry_times_us[buses], self._has_times = _NEVER_US, True
 
     def load_injections(self, cells: RecordArray, base_mva: float, as_of_us: int) -> None:
         """Continue from the published active injections `cells`."""
@@ -82,6 +88,7 @@ class HiddenOpeningDetector:
         buses = np.flatnonzero(self._is_monitored & (self._samples["time_us"][:, REFERENCE] == as_of_us))
         neighbours = tables.ends["bus"][tables.ends["is_own"] & np.isin(tables.ends["far_bus"], buses)]
         self._change_times_us[buses] = self._change_times_us[neighbours] = as_of_us
+        self._has_times = True
         return True
 
     def find_openings(self, search: Search, as_of_us: int, is_near: BoolArray) -> Int64Array:

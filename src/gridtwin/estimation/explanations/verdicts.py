@@ -160,43 +160,54 @@ def _load_constrained_rows(tables: Tables) -> bool:
     return is_contradicted
 
 
+@compile_helper
+def _mark_void_rows(tables: Tables) -> bool:
+    """Return whether a reading may be at an unexplained bus, or precede an operation. Only then is `is_void` set."""
+    ends, buses, has_void = tables.ends, tables.buses, False
+    for index in range(len(buses)):
+        has_void |= buses[index].is_unexplained
+    for index in range(len(ends)):
+        has_void |= ends[index].change_age_us < NO_AGE_US
+    for index in range(2 * tables.link_start if has_void else 0):
+        past = tables.history[index]
+        past.is_void = buses[past.bus].is_unexplained
+        if index >= 2 * tables.flow_start and tables.branches[past.end // 2].plausible == 0:
+            past.is_void |= tables.rows[index].age_us > min(
+                ends[past.end].change_age_us, ends[past.end ^ 1].change_age_us
+            )
+    return has_void
+
+
 @compile_entry
 def apply_verdicts(tables: Tables, conclusion_age_us: int) -> bool:
     """Set each reading's verdict and weight from `tables.doubts`. Return whether a reading is evidently impossible."""
-    rows, ends, buses = tables.rows, tables.ends, tables.buses
-    is_impossible = _load_constrained_rows(tables)
+    rows, history, doubts, facts = tables.rows, tables.history, tables.doubts, tables.facts
+    is_contradicted, has_void = _load_constrained_rows(tables), _mark_void_rows(tables)
+    first_power_row, shifted_count, impossible_count = 2 * tables.injection_start, 0, 0
     for index in range(2 * tables.link_start):
-        row = rows[index]
-        if row.reading_weight == 0:
-            continue
-        past, doubt, element = tables.history[index], tables.doubts[index], index // 2
-        if doubt.shift_variance > 0:
+        shifted_count += doubts[index].shift_variance > 0
+    for index in range(2 * tables.link_start if shifted_count > 0 else 0):
+        if rows[index].reading_weight != 0 and doubts[index].shift_variance > 0:
             shift_reading(tables, index, conclusion_age_us)
-        is_obsolete = past.oldest_age_us >= conclusion_age_us
-        past.doubt_variance = max(doubt.added_variance, doubt.obsolete_variance if is_obsolete else 0.0)
-        is_magnitude, is_discarded = (
-            element < tables.injection_start and index % 2 == 1,
-            past.doubt_variance == math.inf,
+    for index in range(2 * tables.link_start):
+        row, past, doubt = rows[index], history[index], doubts[index]
+        is_obsolete, is_magnitude = (
+            past.oldest_age_us >= conclusion_age_us,
+            (index < first_power_row) & (index & 1 == 1),
         )
+        doubt_variance = max(doubt.added_variance, doubt.obsolete_variance if is_obsolete else 0.0)
         # A voltage that may have collapsed since must not count as evidence of energization.
-        is_discarded |= is_magnitude and past.doubt_variance > VOLTAGE_PRIOR_SIGMA_PU**2
+        is_discarded = (doubt_variance == math.inf) | (is_magnitude & (doubt_variance > VOLTAGE_PRIOR_SIGMA_PU**2))
         # A reversed or misscaled reading may leave no residual, so it is unused until a search has confirmed it.
-        is_discarded |= buses[past.bus].is_unexplained or tables.facts[index].is_transformed
-        if tables.flow_start <= element:
-            change_age_us = min(ends[past.end].change_age_us, ends[past.end ^ 1].change_age_us)
-            is_discarded |= row.age_us > change_age_us and tables.branches[past.end // 2].plausible == 0
-        if is_discarded:
-            past.doubt_variance = 0.0
-        update_reading_weight(row, past)
-        if is_discarded or doubt.is_outlier:
-            is_faulty = doubt.is_rejected or (doubt.is_outlier and not doubt.is_excused)
-            row.verdict = REJECTED if is_faulty else DISCOUNTED
-        elif is_magnitude and row.measured < DEAD_VOLTAGE_PU:
-            row.verdict = OFF_SCALE
-        elif abs(row.measured) > MAX_READING_PU or (
-            is_magnitude and not MIN_VOLTAGE_PU < row.measured < MAX_MAGNITUDE_PU
-        ):
-            row.verdict, is_impossible = REJECTED, True
-        else:
-            row.verdict = ACCEPTED
-    return is_impossible
+        is_discarded |= (has_void & past.is_void) | facts[index].is_transformed
+        is_unused, is_off_scale = is_discarded | doubt.is_outlier, is_magnitude & (row.measured < DEAD_VOLTAGE_PU)
+        is_faulty = doubt.is_rejected | (doubt.is_outlier & (not doubt.is_excused))
+        is_in_range = (row.measured > MIN_VOLTAGE_PU) & (row.measured < MAX_MAGNITUDE_PU)
+        is_impossible = (abs(row.measured) > MAX_READING_PU) | (is_magnitude & (not is_in_range))
+        verdict = OFF_SCALE if is_off_scale else REJECTED if is_impossible else ACCEPTED
+        verdict = (REJECTED if is_faulty else DISCOUNTED) if is_unused else verdict
+        impossible_count += (row.reading_weight != 0) & is_impossible & (not (is_unused | is_off_scale))
+        if row.reading_weight != 0:
+            past.doubt_variance, row.verdict = 0.0 if is_discarded else doubt_variance, verdict
+            update_reading_weight(row, past)
+    return is_contradicted or impossible_count > 0

@@ -1,5 +1,7 @@
 """Checks a frame before kernels read it."""
 
+from typing import Any
+
 import numpy as np
 
 from gridtwin.arrays import RecordArray
@@ -28,18 +30,23 @@ def normalize_frame(frame: Frame | None, area: int, counts: tuple[int, int, int]
             f"the frame of {area=} has {lengths} quantities, breakers and gateways; expected {counts}"
         )
     tables = frame.quantities, frame.breakers, frame.excluded, frame.gateway_age_us
-    for table, dtype in zip(tables, _DTYPES, strict=True):
-        if table.ndim != 1 or table.dtype.names != dtype.names:  # NumPy converts fields by position.
-            raise InvalidInputError(
-                f"the frame of {area=} has a table of shape={table.shape} and dtype={table.dtype}; "
-                f"expected one dimension and {dtype}"
-            )
-    quantities, breakers, excluded, gateway_age_us = map(np.ascontiguousarray, tables, _DTYPES)
-    if not _are_sensors_in_range(excluded, sensors.start, sensors.stop):
+    if not all(map(_is_normal, tables, _DTYPES)):
+        for table, dtype in zip(tables, _DTYPES, strict=True):
+            if table.ndim != 1 or table.dtype.names != dtype.names:  # NumPy converts fields by position.
+                raise InvalidInputError(
+                    f"the frame of {area=} has a table of shape={table.shape} and dtype={table.dtype}; "
+                    f"expected one dimension and {dtype}"
+                )
+        frame = Frame(*map(np.ascontiguousarray, tables, _DTYPES))  # type: ignore[arg-type]
+    if len(frame.excluded) and not _are_sensors_in_range(frame.excluded, sensors.start, sensors.stop):
         raise InvalidInputError(
             f"the frame of {area=} excludes sensor_index={frame.excluded['sensor_index']}; expected {sensors}"
         )
-    return Frame(quantities, breakers, excluded, gateway_age_us)
+    return frame
+
+
+def _is_normal(table: RecordArray, dtype: np.dtype[Any]) -> bool:
+    return table.dtype is dtype and table.strides == (dtype.itemsize,)
 
 
 @compile_entry

@@ -10,7 +10,6 @@ readings show no step. So the term follows the whole grid's pending steps. See j
 """
 
 import math
-from typing import TypeAlias
 
 import numpy as np
 
@@ -18,7 +17,7 @@ from gridtwin.arrays import FloatArray
 from gridtwin.columns import add_unordered, read_item
 from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline
 from gridtwin.estimation.measurements.readings import AVERAGE_TIME_S, REPORTED_CHANGE_SIGMAS, is_determined, is_observed
-from gridtwin.estimation.network.layout import Tables
+from gridtwin.estimation.network.layout import ACTIVE_FLOW_TREND, ANGLE_TREND, OTHER_TREND, Tables
 from gridtwin.estimation.network.physics import wrap_angle
 from gridtwin.estimation.parameters import (
     AREA_GAINS_PER_S,
@@ -47,8 +46,8 @@ from gridtwin.estimation.parameters import (
 )
 from gridtwin.model.state import State
 
-Pair: TypeAlias = tuple[float, float]
-"""For the even rows, which are angles and active powers, and for the odd ones."""
+_GROUP_KINDS = (ANGLE_TREND, OTHER_TREND), (OTHER_TREND, OTHER_TREND), (ACTIVE_FLOW_TREND, OTHER_TREND)
+"""Of the two rows of each voltage, injection and flow."""
 
 
 def compute_step_ratio(step_counts: FloatArray) -> float:
@@ -82,54 +81,57 @@ def measure_misfit(tables: Tables) -> float:
 
 
 @compile_inline
-def _select_part(index: int, values: Pair) -> float:
-    return values[1] if index & 1 else values[0]
-
-
-@compile_inline
-def _get_pair(values: tuple[float, ...], kinds: tuple[int, int], factor: float) -> Pair:
-    return factor * values[kinds[0]], factor * values[kinds[1]]
+def _select_kind(values: tuple[float, ...], kind: int) -> float:
+    """An index would keep the loop from being vectorized."""
+    return values[0] if kind == ANGLE_TREND else values[2] if kind == ACTIVE_FLOW_TREND else values[1]
 
 
 @compile_helper
-def _update_trends(
-    tables: Tables, start: int, stop: int, kinds: tuple[int, int], gains: tuple[float, float, float, float]
-) -> Pair:
-    """Add the estimates of the rows from `start` to `stop`. Return the mean movement of the even and the odd ones.
+def _update_trends(tables: Tables, interval_factor: float, decay: float, rate: float, fault_factor: float) -> None:
+    """Add the estimates to the trends.
 
-    `kinds` are their indices into the gains. `gains` are the factor of a squared deviation, its decay, the rate of the
-    volatility, and the factor for faults.
+    The arguments are the factor of a squared deviation, its decay, the volatility's rate, and the factor for faults.
     """
-    (interval_factor, decay, rate, fault_factor), age_s = gains, tables.reading_age_s[0]
-    rows, trends, estimates, noise_share = tables.rows, tables.trends, tables.estimates, tables.noise_share[0]
+    rows, trends, estimates = tables.rows, tables.trends, tables.estimates
+    age_s, noise_share = tables.reading_age_s[0], tables.noise_share[0]
     limit_factor = 1.0 + SLOW_LIMIT_GAIN_PER_S * max(age_s - PROMPT_AGE_S, 0.0)
-    margins, max_ratios = _get_pair(NOISE_MARGINS, kinds, 1.0), _get_pair(MAX_AREA_RATIOS, kinds, 1.0)
-    slow_gains = _get_pair(VOLATILITY_GAINS_PER_S, kinds, age_s)
-    recent_gains, even_sum, odd_sum = _get_pair(DEVIATION_GAINS_PER_S, kinds, age_s), 0.0, 0.0
-    for index in range(start, stop):
-        trend, gain = trends[index], _select_part(index, slow_gains)
-        if trend.adopted_variance > 0:
-            if gain > 0:
-                trend.volatility = max(trend.adopted_variance / (1 + fault_factor) - rows[index].variance, 0.0) / gain
-            trend.adopted_variance = 0.0
-    for index in range(start, stop):
+    adopted_count = 0
+    for index in range(2 * tables.current_start):
+        adopted_count += trends[index].adopted_variance > 0
+    for index in range(2 * tables.current_start if adopted_count > 0 else 0):
+        trend = trends[index]
+        gain = age_s * _select_kind(VOLATILITY_GAINS_PER_S, trend.kind)
+        if trend.adopted_variance > 0 and gain > 0:
+            trend.volatility = max(trend.adopted_variance / (1 + fault_factor) - rows[index].variance, 0.0) / gain
+        trend.adopted_variance = 0.0
+    for index in range(2 * tables.current_start):
         row, trend, estimate = rows[index], trends[index], read_item(estimates, index)
-        variance, sigma, is_known = row.variance, np.float64(trend.sensor_sigma), is_determined(row)
-        change, is_angle = estimate - trend.previous, (kinds[0] == 0) & (index & 1 == 0)
-        trend.previous = estimate if is_known else math.nan
-        limit = limit_factor * (100 * variance if sigma == 0 else (REPORTED_CHANGE_SIGMAS * sigma) ** 2)
+        sigma, is_known, is_angle = np.float64(trend.sensor_sigma), is_determined(row), trend.kind == ANGLE_TREND
+        change, trend.previous = estimate - trend.previous, estimate if is_known else math.nan
+        limit = limit_factor * (100 * row.variance if sigma == 0 else (REPORTED_CHANGE_SIGMAS * sigma) ** 2)
         change, limit = wrap_angle(change) if is_angle else change, MAX_ANGLE_CHANGE_RAD**2 if is_angle else limit
-        deviation = trend.deviation + change if (change**2 <= limit) & is_known & (decay < 1) else 0.0
-        square, noise = interval_factor * deviation**2, (noise_share + _select_part(index, margins)) * variance
-        trend.deviation = deviation * decay
+        trend.deviation = trend.deviation + change if (change**2 <= limit) & is_known & (decay < 1) else 0.0
+    for index in range(2 * tables.current_start):
+        trend, variance, kind = trends[index], rows[index].variance, trends[index].kind
+        square = interval_factor * np.float64(trend.deviation) ** 2
+        noise = (noise_share + _select_kind(NOISE_MARGINS, kind)) * variance
+        trend.deviation *= decay
         trend.volatility += rate * (square - noise - trend.volatility)
-        slow_variance = _select_part(index, slow_gains) * max(trend.volatility, 0.0)
-        trend.lag_variance = slow_variance + _select_part(index, recent_gains) * max(square - 4 * noise, 0.0)
-        trend.movement = min(square / (variance + 1e-12), _select_part(index, max_ratios))
-    for index in range(start, stop):
-        even_sum = add_unordered(even_sum, 0.0 if index & 1 else trends[index].movement)
-        odd_sum = add_unordered(odd_sum, trends[index].movement if index & 1 else 0.0)
-    return 2 * even_sum / max(stop - start, 2), 2 * odd_sum / max(stop - start, 2)
+        slow_term = _select_kind(VOLATILITY_GAINS_PER_S, kind) * max(trend.volatility, 0.0)
+        trend.lag_variance = age_s * (
+            slow_term + _select_kind(DEVIATION_GAINS_PER_S, kind) * max(square - 4 * noise, 0.0)
+        )
+        trend.movement = min(square / (variance + 1e-12), _select_kind(MAX_AREA_RATIOS, kind))
+
+
+@compile_inline
+def _average_movements(tables: Tables, start: int, stop: int) -> tuple[float, float]:
+    """Return the mean movement of the first rows of the elements from `start` to `stop`, and of their second rows."""
+    first_sum = second_sum = 0.0
+    for element in range(start, stop):
+        first_sum = add_unordered(first_sum, tables.trends[2 * element].movement)
+        second_sum = add_unordered(second_sum, tables.trends[2 * element + 1].movement)
+    return first_sum / max(stop - start, 1), second_sum / max(stop - start, 1)
 
 
 @compile_inline
@@ -139,9 +141,9 @@ def _compute_widening(
     """Return the gain of the variance, the gain of a row's own term, and the least sensor sigma of the limit."""
     # When an area's other values have just moved, a value that has not is probably behind.
     movement = max(ratio - tables.noise_share[0] - AREA_NOISE_MARGIN, 0.0)
-    factor += slow_factor * (kind != 1)
+    factor += slow_factor * (kind != OTHER_TREND)
     own_gain = factor * (1 + STEP_GAINS[kind] * (tables.step_ratio - 1))
-    min_sigma = tables.typical_sigma if group > 0 else TYPICAL_VOLTAGE_SIGMA if kind > 0 else math.inf
+    min_sigma = tables.typical_sigma if group > 0 else TYPICAL_VOLTAGE_SIGMA if kind != ANGLE_TREND else math.inf
     return factor - 1 + own_gain * tables.reading_age_s[0] * AREA_GAINS_PER_S[kind] * movement, own_gain, min_sigma
 
 
@@ -171,12 +173,12 @@ def update_lag_variances(
     # A deviation accumulates whole intervals of change, so its square would grow with the version interval.
     spread = 2 * interval_s / AVERAGE_TIME_S
     interval_factor = -math.expm1(-spread) / spread * INTERVAL_GAIN if spread > 0 else INTERVAL_GAIN
-    gains = interval_factor, math.exp(-interval_s / AVERAGE_TIME_S), rate, fault_factor
+    _update_trends(tables, interval_factor, math.exp(-interval_s / AVERAGE_TIME_S), rate, fault_factor)
     starts = 0, tables.injection_start, tables.flow_start, tables.current_start
     slow_factor = SLOW_VARIANCE_GAIN_PER_S * max(age_s - PROMPT_AGE_S, 0.0) * (history_s > 0) * (1 + fault_factor)
     for group in range(3):  # Voltages, injections and flows.
-        start, stop, kinds = 2 * starts[group], 2 * starts[group + 1], (group, 1)
-        ratios = _update_trends(tables, start, stop, kinds, gains)
+        start, stop, kinds = 2 * starts[group], 2 * starts[group + 1], _GROUP_KINDS[group]
+        ratios = _average_movements(tables, starts[group], starts[group + 1])
         factor = 1 + min(MISFIT_GAINS[group] * max(misfit, 0.0), MAX_MISFIT_FACTOR) + SILENCE_GAIN_PER_S2 * silence_s**2
         even = _compute_widening(tables, group, kinds[0], ratios[0], factor * (1 + fault_factor), slow_factor)
         odd = _compute_widening(tables, group, kinds[1], ratios[1], factor * (1 + fault_factor), slow_factor)

@@ -276,8 +276,11 @@ BASIS_DTYPE = np.dtype([("weight", "f4"), ("variance", "f4")])
 
 QUANTITY_MAP_DTYPE = np.dtype([("scale", "f8"), ("row", "i4"), ("gateway", "i4"), ("is_constrained", "?")], align=True)
 
+ANGLE_TREND, OTHER_TREND, ACTIVE_FLOW_TREND = range(3)
+"""Indices into the gains of the lag term."""
 TREND_DTYPE = np.dtype(
     [
+        ("kind", "u1"),
         ("previous", "f4"),  # The previous estimate; NaN if it was undetermined.
         ("deviation", "f4"),  # Of the estimate from its moving average.
         ("volatility", "f4"),  # The moving average of the squared deviation, less the share of noise.
@@ -317,6 +320,14 @@ TIE_END_DTYPE = np.dtype(
     ],
     align=True,
 )
+TIE_BRIEF_DTYPE = np.dtype(
+    [
+        *((name, TIE_END_DTYPE[name]) for name in ("angle", "magnitude", "far_angle", "component", "supply_time_ms")),
+        ("reading", "u1"),
+        ("accepted", "u1"),  # The tie's hypotheses, with IS_BOUNDED and NEEDS_SEARCH.
+    ]
+)
+"""What every worker needs of every tie end."""
 TIE_P_OBSERVED = 1
 TIE_Q_OBSERVED = 2
 TIE_P_REJECTED = 4

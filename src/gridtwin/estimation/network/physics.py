@@ -34,6 +34,12 @@ def _scale(value: complex, factor: float) -> complex:
 
 
 @compile_inline
+def compute_square(value: complex) -> float:
+    """`abs` would call `hypot`, which is slow."""
+    return value.real**2 + value.imag**2
+
+
+@compile_inline
 def _pack_block(by_first: complex, by_second: complex) -> Lanes:
     return pack_lanes(by_first.real, by_second.real, by_first.imag, by_second.imag)
 
@@ -180,7 +186,7 @@ def take_step(tables: Tables, structure: Structure, is_limited: bool) -> float:
 def compute_voltage_ratio(slope: complex, offset: complex, magnitude: float, flow: FloatArray) -> complex:
     """Return V_far / V across a closed branch, or the no-load ratio where `flow` (P, Q) gives an implausible one."""
     drop = slope * complex(flow[0], -flow[1]) * (1 / (magnitude * magnitude))
-    return offset + drop if abs(drop) < 1.2 * abs(offset) else offset
+    return offset + drop if compute_square(drop) < 1.2**2 * compute_square(offset) else offset
 
 
 @compile_entry

@@ -200,6 +200,9 @@ class TableBuilder:
 
         trends = Columns(row_count, layout.TREND_DTYPE)
         trends["sensor_sigma"] = history["sensor_sigma"]
+        trends["kind"] = layout.OTHER_TREND
+        trends["kind"][: 2 * injection_start : 2] = layout.ANGLE_TREND
+        trends["kind"][2 * flow_start : 2 * current_start : 2] = layout.ACTIVE_FLOW_TREND
         flow_sigmas = trends["sensor_sigma"][2 * flow_start : 2 * current_start].reshape(-1, 2, 2)
         flow_sigmas[:] = flow_sigmas.max(axis=1, keepdims=True)
 

@@ -49,7 +49,13 @@ from gridtwin.estimation.network.layout import (
     UNREPORTED,
     Tables,
 )
-from gridtwin.estimation.network.physics import MAX_MAGNITUDE_PU, MIN_MAGNITUDE_PU, compute_voltage_ratio, wrap_angle
+from gridtwin.estimation.network.physics import (
+    MAX_MAGNITUDE_PU,
+    MIN_MAGNITUDE_PU,
+    compute_square,
+    compute_voltage_ratio,
+    wrap_angle,
+)
 
 SlotDecisions: TypeAlias = tuple[RecordArray, IndexArray]
 """By tie slot: the tie's accepted hypotheses with their flags, and the `sourceless_age_us` of the end's island."""
@@ -72,10 +78,11 @@ def describe_tie_ends(tables: Tables, is_estimated: bool, is_global: bool, tie_t
         record.angle, record.magnitude = wrap_angle(point[end.bus, 0]), point[end.bus, 1]
         if is_global and not (tables.buses[end.bus].is_solved and is_determined(tables.rows[2 * end.bus + 1])):
             record.magnitude = 0.0 if tables.buses[end.bus].energization == DEAD else math.nan
-        ratio = compute_voltage_ratio(
-            end.drop_slope, end.drop_offset, point[end.bus, 1], point[len(tables.buses) + index]
-        )
-        record.far_angle = record.angle + cmath.phase(ratio)
+        if not is_global:
+            ratio = compute_voltage_ratio(
+                end.drop_slope, end.drop_offset, point[end.bus, 1], point[len(tables.buses) + index]
+            )
+            record.far_angle = record.angle + cmath.phase(ratio)
         record.age_us, record.change_age_us = get_evidence_age(tables, index), end.change_age_us
         record.component, record.report = tables.buses[end.bus].component, end.report
         record.step_size, record.step_age_us = end.step_size if end.is_step_new else 0.0, end.step_age_us
@@ -115,18 +122,21 @@ def _combine_conclusions(first: RecordArray, second: RecordArray) -> int:
     return widen_integer(of_first & of_second or of_first | of_second)
 
 
-@compile_allocating
+@compile_entry
+def write_briefs(tie_table: RecordArray, slots: IndexArray, briefs: RecordArray) -> None:
+    for slot in slots:
+        record, brief = tie_table[slot], briefs[slot]
+        brief.angle, brief.magnitude, brief.far_angle = record.angle, record.magnitude, record.far_angle
+        brief.component, brief.supply_time_ms, brief.reading = record.component, record.supply_time_ms, record.reading
+
+
+@compile_entry
 def decide_ties(
-    ends: RecordArray,
-    branches: RecordArray,
-    tie_table: RecordArray,
-    slot_component: IndexArray,
-    slot_accepted: RecordArray,
-) -> tuple[IndexArray, FloatArray, RecordArray]:
-    """Set each slot's accepted hypotheses, and return the tie arguments of `resolve_islands`."""
-    count = len(branches)
-    tie_components, gaps, modelled = np.empty((count, 2), np.int32), np.empty(count), np.empty(count, np.uint8)
-    for tie in range(count):
+    ends: RecordArray, branches: RecordArray, tie_table: RecordArray, tie_indices: IndexArray, briefs: RecordArray
+) -> None:
+    """Set `accepted` in the briefs of the ties with `tie_indices`."""
+    for tie_index in tie_indices:
+        tie = widen_integer(tie_index)
         slots = ends[2 * tie].tie_slot, ends[2 * tie + 1].tie_slot
         first, second = tie_table[slots[0]], tie_table[slots[1]]
         ends[2 * tie].report, ends[2 * tie + 1].report = first.report, second.report
@@ -145,11 +155,40 @@ def decide_ties(
             needs_search = is_connection_undecided(accepted)
         is_bounded = first.flags & second.flags & TIE_BOUNDED != 0 and is_connection_undecided(accepted)
         is_bounded &= not needs_search and (first.flags | second.flags) & (TIE_UNEXPLAINED | TIE_UNCONFIRMED) == 0
-        modelled[tie], gaps[tie] = BOTH_CLOSED if is_bounded else accepted, first.far_angle - second.angle
-        for side in range(2):
-            slot_accepted[slots[side]] = accepted | NEEDS_SEARCH * needs_search | IS_BOUNDED * is_bounded
-            tie_components[tie, side] = slot_component[slots[side]]
+        for slot in slots:
+            briefs[slot].accepted = accepted | NEEDS_SEARCH * needs_search | IS_BOUNDED * is_bounded
+
+
+@compile_allocating
+def list_links(
+    briefs: RecordArray, tie_slots: IndexArray, first_components: IndexArray
+) -> tuple[IndexArray, FloatArray, RecordArray]:
+    """Return the tie arguments of `resolve_islands`. `first_components` are those of each slot's area."""
+    count = len(tie_slots)
+    tie_components, gaps, modelled = np.empty((count, 2), np.int32), np.empty(count), np.empty(count, np.uint8)
+    for tie in range(count):
+        first, second = briefs[tie_slots[tie, 0]], briefs[tie_slots[tie, 1]]
+        tie_components[tie, 0] = first_components[tie_slots[tie, 0]] + first.component
+        tie_components[tie, 1] = first_components[tie_slots[tie, 1]] + second.component
+        modelled[tie] = BOTH_CLOSED if first.accepted & IS_BOUNDED else first.accepted & ALL_HYPOTHESES
+        gaps[tie] = first.far_angle - second.angle
     return tie_components, gaps, modelled
+
+
+@compile_entry
+def write_decisions(
+    briefs: RecordArray,
+    first_components: IndexArray,
+    slot_variable: IndexArray,
+    islands: RecordArray,
+    slots: SlotDecisions,
+    base: FloatArray,
+) -> None:
+    for slot in range(len(briefs)):
+        brief, variable = briefs[slot], slot_variable[slot]
+        island = islands[first_components[slot] + brief.component]
+        slots[0][slot], slots[1][slot] = brief.accepted, island.sourceless_age_us
+        base[variable, 0], base[variable, 1] = brief.angle + island.rotation, brief.magnitude
 
 
 @compile_entry
@@ -212,13 +251,14 @@ def place_ghosts(tables: Tables, boundary_buses: IndexArray, variables: IndexArr
         for incident in range(buses[ghost].incident_start, buses[ghost].incident_stop):
             index = tables.incident_ends[incident] ^ 1
             end = ends[index]
-            if end.mode == MODE_SERIES and abs(end.mutual_term) > stiffness:
-                stiffness = abs(end.mutual_term)
+            if end.mode == MODE_SERIES and compute_square(end.mutual_term) > stiffness:
+                stiffness = compute_square(end.mutual_term)
                 ratio = compute_voltage_ratio(
                     end.drop_slope, end.drop_offset, point[end.bus, 1], point[len(buses) + index]
                 )
                 point[ghost, 0] = point[end.bus, 0] + cmath.phase(ratio)
-                point[ghost, 1] = min(max(point[end.bus, 1] * abs(ratio), MIN_MAGNITUDE_PU), MAX_MAGNITUDE_PU)
+                magnitude = point[end.bus, 1] * math.sqrt(compute_square(ratio))
+                point[ghost, 1] = min(max(magnitude, MIN_MAGNITUDE_PU), MAX_MAGNITUDE_PU)
 
 
 @compile_entry
