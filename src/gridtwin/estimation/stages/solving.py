@@ -22,6 +22,7 @@ from gridtwin.estimation.parameters import (
     MAX_HELD_SHIFT_SIGMAS,
     MAX_HELD_VARIANCE_RATIO,
     MAX_LOCAL_ROUND_COUNT,
+    MIN_CONTRACTION,
     MIN_TROUBLED_ROW_COUNT,
     MISFIT_SIGMAS,
     SETTLED_SIGMAS,
@@ -115,7 +116,9 @@ def _test_step(
     was_weak = area.relaxation.was_weak and not has_local_round
     # The last step is never shortened: all areas must publish the same boundary voltages.
     are_variances_new, fraction = _take_step(area, structure, not is_last)
-    error, progress.step, residual = convergence.measure_step(tables)
+    error, step, residual = convergence.measure_step(tables)
+    contraction = max(step / progress.step, MIN_CONTRACTION) if current.index > 0 and step < progress.step else 1.0
+    progress.step, progress.remaining_step = step, contraction * step
     # Far from the solution, the losses' share of the information says nothing about the solution's.
     is_near = not area.start.is_cold or (error < DISTORTION_SIGMAS and current.is_settled)
     is_near |= current.index >= MAX_APPROACH_ROUND_COUNT
@@ -310,7 +313,7 @@ class Solver:
         is_changed |= is_corroborated
         progress.needs_retest |= is_changed
         is_changed &= not current.is_live and current.remaining_count > 3
-        return Change.MODEL if is_changed or (is_exact and progress.step > EXACT_TOLERANCE_SIGMAS) else Change.NONE
+        return Change.MODEL if is_changed or (is_exact and progress.remaining_step > EXACT_TOLERANCE_SIGMAS) else Change.NONE
 
     def _request_offline_work(self, current: Round, change: Change) -> Change:
         """Return `change`, or else what a live attempt would leave to the next one."""
