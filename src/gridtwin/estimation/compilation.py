@@ -110,7 +110,7 @@ def _register_helper(function: Function, **options: bool) -> Function:
 
 def compile_allocating(function: Function) -> Function:
     """Compile a kernel that Python or other kernels call, and that creates or returns arrays."""
-    return _compile_cached(function)
+    return _compile_cached(function, _nrt=True)  # It would otherwise inherit the option of the stage that compiles it.
 
 
 def compile_entry(function: Function) -> Function:
@@ -120,7 +120,7 @@ def compile_entry(function: Function) -> Function:
 
 def compile_allocating_helper(function: Function) -> Function:
     """Compile a function that creates arrays, and that only allocating kernels call."""
-    return _register_helper(function)
+    return _register_helper(function, _nrt=True)
 
 
 def compile_helper(function: Function) -> Function:

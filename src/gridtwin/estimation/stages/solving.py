@@ -313,7 +313,11 @@ class Solver:
         is_changed |= is_corroborated
         progress.needs_retest |= is_changed
         is_changed &= not current.is_live and current.remaining_count > 3
-        return Change.MODEL if is_changed or (is_exact and progress.remaining_step > EXACT_TOLERANCE_SIGMAS) else Change.NONE
+        return (
+            Change.MODEL
+            if is_changed or (is_exact and progress.remaining_step > EXACT_TOLERANCE_SIGMAS)
+            else Change.NONE
+        )
 
     def _request_offline_work(self, current: Round, change: Change) -> Change:
         """Return `change`, or else what a live attempt would leave to the next one."""
