@@ -1,5 +1,7 @@
 import gc
 import os
+import subprocess
+import sys
 
 import pytest
 
@@ -26,3 +28,21 @@ def test_garbage_collection_is_suspended_only_during_a_command():
         assert not gc.isenabled()
     gc.unfreeze()
     assert gc.isenabled()
+
+
+COLLAPSE_SCRIPT = """
+import mmap, resource
+from gridtwin.runtime.process import collapse_huge_pages
+dense, sparse = (mmap.mmap(-1, size << 20, mmap.MAP_PRIVATE) for size in (8, 256))
+dense[:] = content = bytes(range(256)) * (len(dense) // 256)
+for offset in range(0, len(sparse), 1 << 20):
+    sparse[offset] = 1
+resident_kib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+collapse_huge_pages()
+assert resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - resident_kib < 32 << 10
+assert dense[:] == content
+"""
+
+
+def test_huge_pages_keep_the_content_and_make_no_sparse_range_resident():
+    subprocess.run([sys.executable, "-c", COLLAPSE_SCRIPT], check=True)

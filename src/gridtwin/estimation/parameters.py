@@ -494,7 +494,7 @@ MAX_POCKET_PASS_COUNT = 3
 
 EXACT_TOLERANCE_SIGMAS = 0.03
 """Derived: the remaining step of an exact offline estimate, which then agrees with any other WLS within 0.1 sigma."""
-MIN_CONTRACTION = 0.1
+MIN_CONTRACTION = 0.03
 """Fitted: the least ratio of the next step to the latest that is assumed. The ratio is usually about 0.001."""
 TOLERANCE_SIGMAS = 0.2
 """Derived: a converged step's error adds 4% to a variance."""

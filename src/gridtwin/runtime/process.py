@@ -20,6 +20,10 @@ M_MMAP_THRESHOLD = -3
 M_ARENA_MAX = -8
 MIN_MAPPED_BYTES = 4 << 20
 MIN_MAPPED_LASTING_BYTES = 24 << 10
+MADV_COLLAPSE = 25
+HUGE_PAGE_BYTES = 2 << 20
+MIN_RESIDENT_SHARE = 0.85
+"""Of a range that becomes a huge page, which makes all of it resident."""
 CLOCK_OFFSET_VARIABLE = "GRIDTWIN_FAULT_CLOCK_OFFSET_S"
 """For fault tests: seconds that a node adds to its wall clock."""
 
@@ -67,6 +71,28 @@ def _set_mapping_threshold(size_bytes: int) -> None:
         set_option = ctypes.CDLL(None).mallopt
         set_option(M_MMAP_THRESHOLD, size_bytes)
         set_option(M_TOP_PAD, min(size_bytes // 2, 128 << 10))  # An array that fits the padding is never mapped.
+
+
+def collapse_huge_pages() -> int:
+    """Move the densely used anonymous memory to huge pages, and return their number. Linux 6.1 or later can do that.
+
+    It takes about 1 ms for each page, without the GIL. Freeing a part of such a page still returns that part.
+    """
+    count, flags = 0, ctypes.create_string_buffer(HUGE_PAGE_BYTES // resource.getpagesize())
+    with contextlib.suppress(AttributeError, OSError):
+        if "[never]" in Path("/sys/kernel/mm/transparent_hugepage/enabled").read_text():
+            return 0  # The call would override the administrator's choice.
+        library, size = ctypes.CDLL(None), ctypes.c_size_t(HUGE_PAGE_BYTES)
+        for addresses, permissions, *_, name in map(str.split, Path("/proc/self/maps").read_text().splitlines()):
+            if permissions != "rw-p" or name not in ("0", "[heap]"):  # A line without a name ends with the inode.
+                continue
+            start, stop = (int(address, 16) for address in addresses.split("-"))
+            for page in range(-(-start // HUGE_PAGE_BYTES), stop // HUGE_PAGE_BYTES):
+                address = ctypes.c_void_p(page * HUGE_PAGE_BYTES)
+                is_mapped = library.mincore(address, size, flags) == 0
+                if is_mapped and flags.raw.count(1) >= MIN_RESIDENT_SHARE * len(flags):
+                    count += library.madvise(address, size, MADV_COLLAPSE) == 0
+    return count
 
 
 def use_one_heap() -> None:

@@ -62,8 +62,8 @@ class Progress(Struct):
     """Of the latest step's linearization, in sigmas."""
     step: float = 0.0
     """The largest change of a reading's estimate in that step, in sigmas."""
-    remaining_step: float = 0.0
-    """What the next step would be, if the steps kept shrinking as they have."""
+    previous_step: float = 0.0
+    """From the attempt's previous linearization point; 0 without one."""
     step_fraction: float = 1.0
     steps_since_raise: float = math.inf
     """The Gauss-Newton steps since `roots.raise_low_voltages`."""

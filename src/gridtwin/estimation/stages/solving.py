@@ -116,9 +116,8 @@ def _test_step(
     was_weak = area.relaxation.was_weak and not has_local_round
     # The last step is never shortened: all areas must publish the same boundary voltages.
     are_variances_new, fraction = _take_step(area, structure, not is_last)
-    error, step, residual = convergence.measure_step(tables)
-    contraction = max(step / progress.step, MIN_CONTRACTION) if current.index > 0 and step < progress.step else 1.0
-    progress.step, progress.remaining_step = step, contraction * step
+    error, progress.step, residual = convergence.measure_step(tables)
+    progress.previous_step *= current.index > 0
     # Far from the solution, the losses' share of the information says nothing about the solution's.
     is_near = not area.start.is_cold or (error < DISTORTION_SIGMAS and current.is_settled)
     is_near |= current.index >= MAX_APPROACH_ROUND_COUNT
@@ -176,6 +175,12 @@ def _describe_solution(area: AreaContext, tie_table: RecordArray) -> None:
     ties.describe_tie_ends(area.tables, True, True, tie_table)
     if area.inputs.has_frame and area.inputs.is_live:
         silence.describe_tie_silence(area.tables, area.states.gateways.status, area.inputs.gateway_age_us, tie_table)
+
+
+def _predict_step(progress: Progress) -> float:
+    """Return the size of the next step, if the steps keep shrinking as they have."""
+    is_shrinking = progress.step < progress.previous_step
+    return progress.step * (max(progress.step / progress.previous_step, MIN_CONTRACTION) if is_shrinking else 1.0)
 
 
 class Solver:
@@ -268,8 +273,9 @@ class Solver:
 
     def move_point(self) -> None:
         """Linearize the next round at the estimate."""
-        point = self._area.tables.point
-        point += self._area.progress.step_fraction * (self._area.tables.estimate_point - point)
+        point, progress = self._area.tables.point, self._area.progress
+        point += progress.step_fraction * (self._area.tables.estimate_point - point)
+        progress.previous_step = progress.step
 
     def _request_correction(self, current: Round, error: float) -> Change:
         """Act on a linearization `error` or a normalized residual that is too large."""
@@ -315,7 +321,7 @@ class Solver:
         is_changed &= not current.is_live and current.remaining_count > 3
         return (
             Change.MODEL
-            if is_changed or (is_exact and progress.remaining_step > EXACT_TOLERANCE_SIGMAS)
+            if is_changed or (is_exact and _predict_step(progress) > EXACT_TOLERANCE_SIGMAS)
             else Change.NONE
         )
 
