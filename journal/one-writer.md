@@ -70,7 +70,8 @@ No run had a violation. The longest gap between versions was 490 ms, and 4 s in 
 | 3 to 5; 5 to 10 (chosen) | 1.8M | 212 / 202 | 0.2 |
 | The same | 0.45M | 1,414 / 183 | 3.3 |
 
-Release 0.4.0 replayed about 1.2M readings/s in `replay.toml`, which has twice the live traffic, so the two rates are not comparable.
+Release 0.4.0 replayed about 1.2M readings/s in `replay.toml`, which has twice the live traffic, so the two rates are not comparable. Beside equal traffic of 2.5M readings/s, in two alternating runs each,
+0.4.0 replayed 32 and 26M readings on 1.43 cores, and this release 25 and 36M on 1.20.
 
 ## The highest rate of one shard
 
