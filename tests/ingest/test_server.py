@@ -9,6 +9,7 @@ import pytest
 from gridtwin.errors import AuthenticationError, NotFoundError, PermissionDeniedError
 from gridtwin.ingest import polling
 from gridtwin.ingest.admission import MAX_PENDING_BYTES
+from gridtwin.ingest.polling import FIRST_READ_SIZE
 from gridtwin.log.entries import StreamKind
 from gridtwin.model.sensors import Quality
 from gridtwin.model.times import get_system_time_us
@@ -18,6 +19,7 @@ from gridtwin.protocol.batch import (
     HEADER_SIZE,
     MAX_BATCH_SIZE,
     MAX_READING_COUNT,
+    READING_SIZE,
     Batch,
     create_batches,
     encode_batch,
@@ -286,3 +288,13 @@ async def test_batches_are_packed_only_when_every_replica_can_decode_them(shard,
     assert await connection.receive() == 1
     assert np.frombuffer(shard.entries[0].payload, HEADER_DTYPE, 1)["format_version"] == format_version
     assert shard.read_values("v") == list(range(99, -1, -1))
+
+
+@pytest.mark.parametrize("added_reading_count", [-1, 0, 1])
+async def test_input_that_about_fills_the_first_read_is_answered(shard, added_reading_count):
+    reading_count = (FIRST_READ_SIZE - 3 * HEADER_SIZE) // READING_SIZE - 2 + added_reading_count
+    data = create_message(1, ["v"] * reading_count) + create_message(2) + create_message(3)
+    assert (len(data) == FIRST_READ_SIZE) == (added_reading_count == 0)
+    connection = await shard.connect()
+    connection.writer.write(data)
+    assert [await connection.receive() for _ in range(3)] == [1, 2, 3]
