@@ -8,6 +8,7 @@ import pytest
 import structlog
 
 from gridtwin.pipeline.schedule import MAX_EXTRA_LAG_US
+from gridtwin.versions.messages import RunAttempt
 from tests.versions.simulation import WORKERS, run_simulation
 from tests.versions.test_protocol_simulation import check_safety, get_max_gap_s
 
@@ -203,6 +204,29 @@ def test_attempts_do_not_overlap_while_steps_never_cease():
 
     times_s = [time_s for time_s, _ in run_simulation(run_scenario, 0).commits if time_s > 3]
     assert 0.15 < np.median(np.diff(times_s)) < 0.18
+
+
+def test_under_continuous_steps_the_as_of_time_leads_by_half_of_the_time_that_frames_take():
+    def configure_world(world):
+        world.frame_delay_s = 0.06
+        set_watermark(world, lambda clock_us: clock_us - LAG_US)
+
+    async def run_scenario(world):
+        configure_world(world)
+        handlers, world.leads_us = world.processes[WORKERS[0]].handlers, []
+        await asyncio.sleep(3)
+
+        def start_attempt(request, handle_request=handlers[RunAttempt]):
+            world.leads_us.append(request.lead_us)
+            return handle_request(request)
+
+        handlers[RunAttempt] = start_attempt
+        await asyncio.sleep(3)
+
+    world = run_simulation(run_scenario, 0)
+    check_safety(world)
+    assert 28_000 < np.median(world.leads_us) < 36_000
+    assert not {manifest.as_of_us for time_s, manifest in world.commits if time_s > 2} & world.incomplete_times_us
 
 
 @pytest.mark.parametrize(("late_count", "is_awaited"), [(12, False), (13, True)])

@@ -38,6 +38,10 @@ MAX_EARLY_START_COUNT = 2
 """So many steps in a row start an attempt before the previous one has been solved and its pause has ended. Under
 continuous steps that would only cost CPU, and leave the searches no time."""
 MAX_UNSOLVED_COUNT = 2
+LOOKAHEAD_SHARE = 0.5
+MAX_LOOKAHEAD_US = 40_000
+"""Under continuous steps, the as-of time leads the watermarks by that share of the time that frames take. The log nodes
+need it anyway, for the earlier readings."""
 MAX_PENDING_STEP_COUNT = 256
 BACKLOG_INTERVAL_S = 0.17
 BACKLOG_PAUSE_S = 0.05
@@ -76,6 +80,7 @@ class AttemptSchedule:
         self._early_start_count = 0
         """The newest attempts in a row whose steps came due during the previous step's attempt or pause."""
         self._has_waiting_step = False
+        self._frames_duration_s = 0.0
         self._min_lag_us = int(settings.as_of_lag_ms * 1000)
         self.min_interval_s = settings.version_interval_ms / 1000
         self._stall_timeout_s = STALL_TIMEOUT_S + polling_interval_s
@@ -121,6 +126,10 @@ class AttemptSchedule:
         delays_s = step_delay_s, self._get_due_time_s(False, False) - now_s, self._get_due_time_s(True, False) - now_s
         return min((delay_s for delay_s in delays_s if delay_s > 0), default=math.inf)
 
+    def record_frames_duration(self, duration_s: float) -> None:
+        """`duration_s` excludes the attempt's lead."""
+        self._frames_duration_s = duration_s
+
     def record_solved(self, now_s: float) -> None:
         """Note that the newest attempt is solved. Only the first call counts."""
         self._solved_at_s = min(self._solved_at_s, now_s)
@@ -161,6 +170,9 @@ class AttemptSchedule:
             target_us = max(
                 expected_us, first_step_us, *(item for item in self._step_times_us if item <= max_merged_us)
             )
+        if is_new_step and not is_urgent:
+            lookahead_us = min(int(LOOKAHEAD_SHARE * self._frames_duration_s * 1e6), MAX_LOOKAHEAD_US)
+            target_us = max(target_us, min(expected_us + lookahead_us, reachable_us))
         if is_new_step:  # A step may lie anywhere in its millisecond.
             target_us = -(-target_us // 1000) * 1000
         as_of_us = max(max(target_us, oldest_us) // 1000 * 1000, previous_as_of_us + 1000)
