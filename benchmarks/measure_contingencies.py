@@ -106,11 +106,11 @@ def compare_findings(path, reference_path, process_count):
                 print(f"{row.kind} {row.id}: {row.describe_finding()}; reference {str(expected)[:200]}")
             continue
         # The reference solves only the largest island, and another that runs on may have the highest loading.
-        if row.max_loading_percent > expected[0] + 0.5:
+        if (row.max_loading_percent or 0) > expected[0] + 0.5:
             print(
                 f"{row.kind} {row.id}: {row.max_loading_percent}% against {expected[0]:.2f}%, {row.describe_finding()}"
             )
-        else:
+        elif row.max_loading_percent is not None:
             errors["max_loading_percent"] = max(
                 errors["max_loading_percent"], abs(row.max_loading_percent - expected[0])
             )

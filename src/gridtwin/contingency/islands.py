@@ -66,3 +66,43 @@ def find_separated_buses(graph: BusGraph, is_conducting: BoolArray, opened_branc
                 side_of[other], queue[side, counts[side]] = side, other
                 counts[side] += 1
     return np.zeros(0, np.int32)
+
+
+@compile_kernel
+def label_biconnected_components(graph: BusGraph, is_included: BoolArray) -> IndexArray:
+    """Return an equal number for included branches that share a cycle, and -1 for the others (Hopcroft and Tarjan)."""
+    bus_count, block = len(graph.incident_start) - 1, np.full(len(is_included), -1, np.int32)
+    order, lowest, cursor = (
+        np.zeros(bus_count, np.int32),
+        np.zeros(bus_count, np.int32),
+        graph.incident_start[:-1].copy(),
+    )
+    parent_branch, pending = np.full(bus_count, -1, np.int32), np.empty(len(is_included), np.int32)
+    visit_count = pending_count = block_count = 0
+    for root in range(bus_count):
+        bus = root if order[root] == 0 else -1
+        while bus >= 0:
+            if order[bus] == 0:
+                visit_count += 1
+                order[bus] = lowest[bus] = visit_count
+            is_finished = cursor[bus] == graph.incident_start[bus + 1]
+            branch = parent_branch[bus] if is_finished else graph.incident_branches[cursor[bus]]
+            other = graph.ends[0, branch] + graph.ends[1, branch] - bus if branch >= 0 else -1
+            if not is_finished:
+                cursor[bus] += 1
+                if is_included[branch] and branch != parent_branch[bus] and order[other] < order[bus]:
+                    pending[pending_count], pending_count = branch, pending_count + 1
+                    if order[other] == 0:
+                        parent_branch[other], bus = branch, other
+                    else:
+                        lowest[bus] = min(lowest[bus], order[other])
+                continue
+            if other >= 0:
+                lowest[other] = min(lowest[other], lowest[bus])
+                if lowest[bus] >= order[other]:
+                    while block[branch] < 0:
+                        pending_count -= 1
+                        block[pending[pending_count]] = block_count
+                    block_count += 1
+            bus = other
+    return block

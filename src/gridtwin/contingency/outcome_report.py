@@ -127,7 +127,7 @@ def _describe_flow_bounds(
     """List the couplers on rings whose flows the version does not determine, and return their rows."""
     case, grid = base.case, base.case.grid
     published_mva = np.where(case.is_closed.all(axis=0), base.published_mva[0], np.nan)
-    rows, bounds = bound_ring_flows(grid, outcome.is_carrying, published_mva, flow_mva[0])
+    rows, bounds = bound_ring_flows(case, outcome.is_carrying, published_mva, flow_mva[0])
     resolution_mva = MIN_FLOW_CHANGE_PU * grid.base_mva
     # Where nothing changes, a ring whose split the version does not show stays as unknown as it was.
     node = case.network.structure.bus_node[get_branch_ends(case)[0, rows]]

@@ -6,6 +6,7 @@ from gridtwin.contingency.actions import Outage
 from gridtwin.contingency.cascade import run_cascade, solve_base_case
 from gridtwin.contingency.case import Case
 from gridtwin.contingency.hints import Hints
+from gridtwin.contingency.islands import label_biconnected_components
 from gridtwin.contingency.network import Network
 from gridtwin.contingency.newton import undo_divergence
 from gridtwin.contingency.security.analysis import SecurityAnalysis
@@ -41,4 +42,5 @@ def warm_up_kernels() -> None:
             next(run_cascade(base, Outage(end_positions={(0, 0): False}), hints))
         if network.mode == "ac":
             SecurityAnalysis(base, is_closed[:, 0], is_closed[0]).analyze_outages([0])
+    label_biconnected_components(network.bus_graph, is_closed[0])
     undo_divergence(np.zeros(2, np.int32), np.ones(1, np.bool_), start, np.zeros((2, 2)), start, np.zeros(2))

@@ -104,7 +104,7 @@ class BatchSolver:
     """For a base case in AC mode."""
 
     def __init__(self, base: BaseCase, thresholds: Thresholds) -> None:
-        is_solved = base.solution.magnitude_pu > 0
+        is_solved, original = base.solution.magnitude_pu > 0, base
         if (is_coupler := _find_modelled_couplers(base.case)).any():
             base = _separate_coupled_buses(base, is_coupler)
         self._base, case, structure = base, base.case, base.case.network.structure
@@ -125,7 +125,9 @@ class BatchSolver:
             create_lane_array(node_count, 2), create_lane_array(node_count, 2), create_lane_array(3)
         )
         self._slots = [compensation.create_compensation(self._linearization) for _ in range(LANE_COUNT)]
-        self._island_index = -1
+        self._island_index, self._bus_node, self._q_mvar = -1, structure.bus_node, base.solution.generator_q_mvar
+        # The separated case has the same islands, and its network is the larger part of the memory.
+        self._base, self._generators = original, case.generators
 
     def _linearize_case(self) -> None:
         case, island = self._base.case, self._limits.island
@@ -211,7 +213,7 @@ class BatchSolver:
         return list(buses[is_violated].tolist())
 
     def _select_island(self, index: int) -> None:
-        case, generators, linearization = self._base.case, self._base.case.generators, self._linearization
+        case, generators, linearization = self._base.case, self._generators, self._linearization
         units = np.flatnonzero(generators.is_in_service & (self._limits.island == index))
         units = units[np.argsort(self._unit_node[units], kind="stable")]
         node, self._unit_position = self._unit_node[units], np.full(len(generators), -1)
@@ -228,7 +230,7 @@ class BatchSolver:
             held_nodes=np.unique(node[is_held]),
             node=node,
             p_mw=generators.p_mw[units],
-            q_mvar=self._base.solution.generator_q_mvar[units],
+            q_mvar=self._q_mvar[units],
             min_p_mw=generators.min_p_mw[units],
             capacity_mw=self._capacity_mw[units],
             side=case.reactive_limit[units],
@@ -239,7 +241,7 @@ class BatchSolver:
             ],
             follows_voltage=generators.voltage_exponent[units] > 0,
             is_node_regulated=self._flags[node] & newton.REGULATED > 0,
-            bus_node=case.network.structure.bus_node,
+            bus_node=self._bus_node,
             bus_load_mw=self._bus_load_mw,
             is_conducting=case.network.is_conducting.copy(),
         )

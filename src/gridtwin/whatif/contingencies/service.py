@@ -110,16 +110,14 @@ class ContingencyService:
         return max(start_s, self._next_share_s) - time.monotonic()
 
     async def _keep_solving(self) -> None:
-        """The continuous run gets its budget, and requested runs get the rest of one core."""
-        was_continuous = False
+        """Requested runs come first, and have no budget."""
         while True:
             requested, delay_s = self._table.list_open_requests(), self._get_continuous_delay_s()
-            was_continuous = delay_s <= 0 and not (requested and was_continuous)
             try:
-                if was_continuous:
-                    await self._advance_continuous_run()
-                elif requested:
+                if requested:
                     await self._solve_share(requested[0])
+                elif delay_s <= 0:
+                    await self._advance_continuous_run()
                 else:
                     await self._wait_for_change(delay_s)
             except GridtwinError as error:

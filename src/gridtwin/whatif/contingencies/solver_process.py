@@ -1,43 +1,40 @@
 """The child of a what-if node that solves shares of N-1 runs, at background priority."""
 
 import time
-from collections import OrderedDict
 
 import msgspec
 
 from gridtwin.contingency.security.base_cases import PreparedAnalysis, prepare_version
 from gridtwin.model.state import concatenate_states
+from gridtwin.protocol.contingencies import ContingencyRequest
 from gridtwin.runtime.jobs import prepare_child, serve_jobs
 from gridtwin.runtime.priority import Priority
-from gridtwin.runtime.process import retain_freed_memory
+from gridtwin.runtime.process import release_freed_memory
 from gridtwin.versions.codec import decode_keyframe, decode_state
 from gridtwin.whatif.contingencies.messages import AnalyzeShare, ShareResult
 from gridtwin.whatif.contingencies.runs import SHARE_SIZE
 
-MAX_PREPARED_COUNT = 2
-"""The continuous run and one requested run."""
 MAX_ROW_VIOLATION_COUNT = 20
 MAX_EXISTING_VIOLATION_COUNT = 1000
 
 
 class ShareSolver:
     def __init__(self) -> None:
-        self._prepared: OrderedDict[str, PreparedAnalysis] = OrderedDict()
+        self._prepared: tuple[ContingencyRequest, PreparedAnalysis] | None = None
+        """Only one, which holds 0.5 GiB at 370,000 buses."""
         self._cpu_time_s = 0.0
 
     def _prepare_run(self, job: AnalyzeShare) -> PreparedAnalysis:
-        key, request = job.request.compute_id(), job.request
-        if key not in self._prepared:
+        request = job.request
+        if self._prepared is None or self._prepared[0] != request:
             assert request.version is not None
-            if len(self._prepared) == MAX_PREPARED_COUNT:
-                self._prepared.popitem(last=False)
+            self._prepared = None
             pairs = zip(job.keyframes, job.deltas, strict=True)
             state = concatenate_states([decode_state(decode_keyframe(keyframe), delta) for keyframe, delta in pairs])
             prepared = prepare_version(job.model.load_system(), state, request.version, job.as_of_us, request.outages)
             del prepared.summary.existing_violations[MAX_EXISTING_VIOLATION_COUNT:]
-            self._prepared[key] = prepared
-        self._prepared.move_to_end(key)
-        return self._prepared[key]
+            self._prepared = request, prepared
+        return self._prepared[1]
 
     def solve_share(self, job: AnalyzeShare) -> bytes:
         prepared = self._prepare_run(job)
@@ -49,5 +46,4 @@ class ShareSolver:
 
 if __name__ == "__main__":
     prepare_child(Priority.BACKGROUND)
-    retain_freed_memory()
-    serve_jobs(AnalyzeShare, ShareSolver().solve_share)
+    serve_jobs(AnalyzeShare, ShareSolver().solve_share, release_freed_memory)
