@@ -26,7 +26,7 @@ correction costs no solution of its own. One mechanism covers every change:
 | A generator reaches or leaves a reactive limit | Its magnitude. Freeing it subtracts the stiffness that held it, so that is 1e11 instead of the what-if's 1e14, which would leave no digits. |
 | The slack | The reference's angle, with the shares as its column |
 
-Closed couplers become reactances of 1e-6 pu, so their flows and outages need no code. The setpoints take their voltage drops, which keeps the published split of Q between coupled units.
+Closed couplers become reactances of 1e-6 pu, so their flows and outages need no code. Switches without a rating stay merged: on 77,000 nodes that took an outage from 5.1 to 0.95 ms. The setpoints take their voltage drops, which keeps the published split of Q between coupled units.
 The rules for dispatch and reactive limits are kernels that both solvers call (`generator_rules.py`).
 
 All lanes iterate until the last has converged: 7.6 iterations for a mean of 5.1 on ACTIVSg2000, and 3.8 for 3.1 at 38,000 buses. Refilling lanes would gain that ratio at most.
@@ -66,6 +66,8 @@ What the comparison found, which the comparison of our two solvers had not:
 The finer tolerances for reactive limits cost time on ACTIVSg10k, where 1,350 units are at a limit and many switch: 905 outages exceeded 128 slots, and the mean was 3.3 ms. Not releasing a unit without a range,
 320 slots and vectorized products of paths brought it to the figure above.
 
+On small grids the loadings differ more, by up to 1.3 points on case39 and 1.0 on ACTIVSg500. The probable cause is the change in losses: the reference shares it within the units' limits, and ours among those that regulate.
+
 ## Decisions about the answer
 
 - An outage that keeps a violation of the base case is not `secure`, although that makes every row of pegase a `violation`. A row with "secure" and 150% contradicts itself. `finding` tells what the outage adds.
@@ -79,3 +81,14 @@ Shares are deterministic, so nobody assigns them. Each node takes those of its r
 would have cost a commit for each share, and a lease's timeout after a failure; the price here is at most one share solved twice by each node. Results are not stored, because a small grid would write one every 5 s, and they can be recomputed.
 
 The solver is a child process. A thread at idle priority would hold the GIL while it waits for a core, and stall the what-ifs.
+
+| A run of 19,857 outages on 14,000 buses, on four cores that the cluster and other work shared | s |
+|---|---|
+| 1 node | 21.9 |
+| 2 nodes | 14.7 |
+| 3 nodes | 9.0, 13.2 |
+| 3 nodes, one killed after 2 s | 15.1 |
+
+From files, the 53,904 outages of the 38,000-bus grid took 151 CPU seconds, and 54 s with four processes on such cores.
+
+At first the child kept two prepared runs, so that a requested one could alternate with the continuous one. On the node-breaker grid of 368,000 buses it then held 1.8 GiB. It now keeps one, in 1.0 GiB, and a requested run interrupts the other.

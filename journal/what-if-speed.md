@@ -1,6 +1,6 @@
 # The speed of what-ifs
 
-**The 3 s target is still missed.** The changes here save a fifth of a job's CPU time. With niceness 6 instead of 15, six full storms then had a p95 of 9 to 18 s, on 1.5 cores.
+**The 3 s target is still missed by cascades of over 80 steps.** [Bounded variants](#bounded-variants) halve the mean CPU time. The earlier changes save a fifth of a job's CPU time. With niceness 6 instead of 15, six full storms then had a p95 of 9 to 18 s, on 1.5 cores.
 
 ## Problem
 
@@ -51,12 +51,41 @@ a common rotation, and the far field is mostly that. An exact factor costs more 
 | A pivot tolerance of 0.003 | 9% fewer iterations and 5% less time in the solver, but a long main cascade took 99 steps instead of 95 |
 | One kernel for the mismatch and its selection, with an inlined helper that takes named tuples | 1.0 ms; the same loop on plain arrays takes 0.3 |
 
+## Bounded variants
+
+Full storms then left over 5% of the jobs unanswered: 0.5 jobs a second at about 4 CPU seconds each is more than the 1.7 cores that the two nodes got, so the queue grew.
+The figures are for 48 of the benchmark's jobs on 16 versions of a replayed storm (seed 9301), in one process on four shared cores, one run each.
+
+| | Mean CPU, s | Wall p50 / p95 / max, s |
+|---|---|---|
+| All variants | 3.8 | 1.5 / 11.9 / 16.3 |
+| None above 26 steps, and each stopped after 39 | 2.0 | 1.3 / 4.5 / 7.7 |
+
+Ten of the 48 have no range, and one has a stopped variant. Each says so, and `all_variants` gives the earlier answer. The bound counts buses times steps, not time, so a result
+stays a function of its request, and no grid of up to 5,000 buses is affected. The three jobs above 3 s are blackouts of 52 to 264 GW, with 88 to 179 steps.
+
+**Firing distant relays in one step failed** (`experiments/what_if_alternatives/concurrent_relays.patch`). Each bus had its own clock, and every relay that was the first within a radius fired at once. On 30 severe outages:
+
+| Radius, in branches | Steps | CPU, s | Loss within 5% of the exact one | Same number of trips |
+|---|---|---|---|---|
+| Exact | 689 | 22.7 | 30 | 30 |
+| 12 | 414 | 19.4 | 26 | 21 |
+| 8 | 411 | 18.9 | 15 | 11 |
+| 5 | 319 | 16.3 | 14 | 11 |
+
+A step with several trips needs more iterations, so little is saved, and one cascade of 755 MW became 13,323 MW.
+
+| Not built | Why |
+|---|---|
+| Returning the main cascade, and its range later | A stored result never changes, and the queue would still hold the variants' work |
+| [N-1's batch solver](contingencies.md) | Its lanes share one topology. A cascade's steps depend on each other, and its variants part ways. Only its kernels for dispatch and reactive limits are shared. |
+| Starting the variants beside the main cascade | Their inputs depend on every bus that the cascade reaches |
+
+On the node-breaker grid of 368,000 buses, labelling the couplers' loops with NumPy took 3.9 of a job's 21 s on a loaded machine. It is now a kernel, and no longer appears in the profile.
+Such a job of three steps still takes 6.8 CPU seconds, 2 of them for factorizing the couplers' Laplacians.
+
 ## What remains
 
-The target needs a decision about the answer, since no single pass is large:
-
-- Return the main cascade first, and its range when the variants end. That is the only way to 3 s that keeps every number, and it still fails for 200 steps.
-- Trip distant relays of a variant in one step. Release 0.3.0's screening was of this kind.
+- A step takes 35 ms on a loaded machine, in 1.7 power flows with 7 mismatches and 6 substitutions. No pass has over 15%.
 - Restart a collapse from the base voltages only near its pocket. The restart of the whole island puts a mismatch on 15,000 nodes, twice for each collapse.
-
-For N-1, one outage is one power flow from the base case, so it needs neither variants nor these restarts. The regions may suit it better: its base factor is exact.
+- On node-breaker models, compute the flows of unrated switches only for the last step.
