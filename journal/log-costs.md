@@ -43,7 +43,10 @@ Thousandths of a core in `quarter_storm.toml`, from `perf` and py-spy:
 | Scanner, with a query each second | 440 | 320 | Queries 170, summaries 100, the breaker index 30 |
 | Sum | 1,830 | 1,520 | |
 
-The second run also has a rebuilt frame service. I had expected the entries' Python to be the largest item, as it was with three writers. It is **decoding**: three tables,
+**The full storm has not shown this gain.** With the page cache, format 4 and the port's change, its log nodes took 8.5 and 7.9 cores, against 8.4 before, in single runs. Those runs
+also had contingency analysis on the idle hyperthreads, which raises every other thread's CPU time, and a rebuilt frame service, as has the second run above.
+
+I had expected the entries' Python to be the largest item, as it was with three writers. It is **decoding**: three tables,
 step detection, summaries, the breaker index and the queries each parsed every run of every batch.
 
 | Change | Gain by itself |

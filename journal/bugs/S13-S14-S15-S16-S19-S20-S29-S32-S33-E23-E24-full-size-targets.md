@@ -28,3 +28,6 @@ With ten model changes on that grid, the API and log nodes grew by 50 to 80 MiB 
 **Both together** (`experiments/log_shard/memory.toml`): 9,500 buses, 37 faults and eight model changes in 300 s. After the second change, log nodes stayed between 390 and 500 MiB, workers between 480 and 780, sequencers under
 162, and the what-if node between 440 and 520. A scanner rose from 350 to 560 MiB, as it collected its six layouts, and an API node's children rose to 780 as they started. No node grew from fault to fault. The run shared four cores with
 tests, so history queries timed out, which the checker counted against P8.
+
+**Scanners that stood in.** In `faults.toml` at full size, with TLS, the log nodes grew by 2.5 GiB a minute in the second half of the run. At an eighth of that size, the nodes' own memory levelled off within 30 s of
+their faults, but one cut of 3 s left a second scanner, of 275 MiB, for the rest of the run. Eight more scanners would explain the full-size figure; that is a guess. An idle scanner now ends after 10 s instead of 60.

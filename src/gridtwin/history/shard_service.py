@@ -18,8 +18,11 @@ from gridtwin.runtime.context import NodeContext
 
 MAX_OPEN_SCAN_COUNT = 16
 CUT_TIMEOUT_S = 1.0
-IDLE_TIMEOUT_S = 60.0
-"""After this long without a request, as on a replica that is not preferred, the scanner and its summaries go."""
+IDLE_TIMEOUT_S = 10.0
+"""After this long without a request, the scanner ends. The preferred replica gets one every second, and a scanner that
+has stood in for it during a fault takes about 0.5 GiB."""
+SUMMARY_TIMEOUT_S = 60.0
+"""After this long, its summaries are deleted too."""
 
 SCAN_SECONDS = Histogram("gridtwin_history_scan_seconds", "Time that the scanner spent on one request", ["scan"])
 
@@ -33,6 +36,8 @@ class ShardHistory:
         self._lock = asyncio.Lock()
         self._open_scan_count = 0
         self._used_at_s = time.monotonic()
+        self._has_summaries = True
+        """At first, an earlier process may have left some."""
 
     async def run(self) -> None:
         server = self._context.server
@@ -45,13 +50,19 @@ class ShardHistory:
         try:
             while True:
                 await asyncio.sleep(IDLE_TIMEOUT_S / 4)
-                if not self._open_scan_count and time.monotonic() > self._used_at_s + IDLE_TIMEOUT_S:
-                    self._stop_process()
-                    async with self._lock:
-                        directory = self._replica.store.directory / SUMMARY_DIRECTORY_NAME
-                        await asyncio.to_thread(shutil.rmtree, directory, ignore_errors=True)
+                await self.release_idle_resources(time.monotonic())
         finally:
             self._stop_process()
+
+    async def release_idle_resources(self, now_s: float) -> None:
+        idle_s = 0.0 if self._open_scan_count else now_s - self._used_at_s
+        if idle_s > IDLE_TIMEOUT_S:
+            self._stop_process()
+        if idle_s > SUMMARY_TIMEOUT_S and self._has_summaries:
+            self._has_summaries = False
+            async with self._lock:
+                directory = self._replica.store.directory / SUMMARY_DIRECTORY_NAME
+                await asyncio.to_thread(shutil.rmtree, directory, ignore_errors=True)
 
     async def _run_scan(self, scan: messages.AnyScan) -> msgspec.Raw:
         if self._open_scan_count >= MAX_OPEN_SCAN_COUNT:
@@ -85,7 +96,7 @@ class ShardHistory:
         if self._process is None:
             settings = ScannerSettings(str(store.directory), self._replica.shard, config.log)
             self._process = ScannerProcess(settings)
-            store.caches_live_entries = True
+            store.caches_live_entries = self._has_summaries = True
         job = ScanJob(scan, store.list_open_segments(), model, store.budget.bytes_per_s)
         try:
             return await self._process.run_job(job)
