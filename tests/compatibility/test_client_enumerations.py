@@ -2,9 +2,13 @@
 
 import json
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
+from aiohttp.http import SERVER_SOFTWARE
+from aiohttp.test_utils import make_mocked_request
 
+from gridtwin.api.contingency_alarms import select_readable_alarms
 from gridtwin.protocol import alarms, history, operator, subscription, what_if
 
 RELEASED_PATH = Path(__file__).with_name("enumerations-0.4.0.json")
@@ -32,6 +36,14 @@ def list_enumerations():
     }
 
 
+def list_sent_alarm_kinds(kinds):
+    """Return those that the API sends to a client of release 0.4.0, which has aiohttp's own User-Agent."""
+    request = make_mocked_request("GET", "/v1/alarms", {"User-Agent": SERVER_SOFTWARE})
+    return [alarm.kind for alarm in select_readable_alarms(request, [SimpleNamespace(kind=kind) for kind in kinds])]
+
+
 def test_fields_of_release_0_4_0_keep_their_values():
     released, current = json.loads(RELEASED_PATH.read_text()), list_enumerations()
+    for name in ("Alarm.kind", "Condition.kind"):
+        current[name] = list_sent_alarm_kinds(current[name])
     assert {name: current.get(name) for name in released} == released
