@@ -203,7 +203,7 @@ def test_attempts_do_not_overlap_while_steps_never_cease():
         await asyncio.sleep(6)
 
     times_s = [time_s for time_s, _ in run_simulation(run_scenario, 0).commits if time_s > 3]
-    assert 0.15 < np.median(np.diff(times_s)) < 0.18
+    assert 0.17 < np.median(np.diff(times_s)) < 0.19  # The simulated frames also take the lead of 25 ms.
 
 
 def test_under_continuous_steps_the_as_of_time_leads_by_half_of_the_time_that_frames_take():
