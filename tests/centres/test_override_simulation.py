@@ -11,14 +11,14 @@ from gridtwin.centres import override_copier
 from gridtwin.centres.override_copier import OverrideCopier
 from gridtwin.errors import UnavailableError
 from gridtwin.protocol.centres import OverridesReply, PortableOverride
-from gridtwin.protocol.overrides import Override, OverrideIndex
-from gridtwin.telemetry.override_buckets import BUCKET_DURATION_US, OverrideBucketsRequest, select_buckets
+from gridtwin.protocol.overrides import MAX_OVERRIDE_DURATION_US, Override, OverrideIndex
+from gridtwin.telemetry.override_buckets import HOUR_US, MINUTE_US, OverrideBucketsRequest, select_buckets
 from tests.versions.simulation import VirtualLoop
 
 SEED_COUNT = 40
 FAULT_DURATION_S = 60.0
 SENSOR_COUNT = 4
-ORIGIN_US = 83_000 * BUCKET_DURATION_US - 30_000_000
+ORIGIN_US = 500_000 * HOUR_US + 5 * MINUTE_US - 30_000_000
 """A run spans two buckets."""
 FRAME_LAG_S = 0.2
 """A version can lack what its shard acknowledged in this time before its as-of time."""
@@ -233,6 +233,19 @@ def test_the_invariant_needs_each_rule(monkeypatch, target, name, replacement):
     monkeypatch.setattr(target, name, replacement)
     with pytest.raises(AssertionError, match=r"outdated|not copied"):
         any(simulate_seed(seed) is None for seed in range(SEED_COUNT))
+
+
+def test_buckets_list_each_record_once_while_minutes_become_hours():
+    generator, index, digests, copied = random.Random(0), OverrideIndex(0), {}, set()
+    for now_us in range(ORIGIN_US, ORIGIN_US + 4 * HOUR_US, 50_000_000):
+        time_us = now_us - generator.choice([0, 0, MINUTE_US, 2 * HOUR_US])
+        index.add_override(Override("suppression", generator.randrange(9), "ada", "reason", time_us, time_us))
+        request = OverrideBucketsRequest("", now_us - MAX_OVERRIDE_DURATION_US, digests)
+        digests = (buckets := select_buckets(index, request, now_us)).digests
+        copied.update(*buckets.records.values())
+        assert copied == set(index.list_records())
+        assert len(digests) <= 65 + 7
+    assert not select_buckets(index, replace(request, digests=digests), now_us).records
 
 
 def test_a_cancelled_record_from_a_wrong_clock_does_not_block_the_copy():

@@ -34,6 +34,8 @@ MAX_LEAD_US = 2_000_000
 FULL_PULL_INTERVAL_S = 600.0
 """It restores the records that this centre's log has lost."""
 MAX_CONCURRENT_APPEND_COUNT = 32
+YIELD_RECORD_COUNT = 100
+"""So many are checked in one step of the event loop, which also delivers versions."""
 
 
 class OverrideView(Protocol):
@@ -156,7 +158,9 @@ class OverrideCopier:
         own = await view.list_buckets({}, min(record.override.created_at_us for record in records))
         missing = set(records).difference(*own.records.values())
         problems, latest_us = {}, self._get_time_us() + MAX_LEAD_US
-        for record in missing:
+        for count, record in enumerate(missing, 1):
+            if count % YIELD_RECORD_COUNT == 0:
+                await asyncio.sleep(0)
             if not view.has_sensor(record):
                 problems[record] = f"an override is for sensor_id={record.sensor_id!r}, which differs in this model"
             elif record.override.created_at_us > latest_us and record.override.is_cancelled is not True:

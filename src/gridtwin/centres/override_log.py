@@ -29,6 +29,7 @@ class LoggedOverrides:
     def __init__(self, queries: TelemetryQueries, elements: ElementIndex, get_time_us: Callable[[], int]) -> None:
         self._queries, self._elements, self._get_time_us = queries, elements, get_time_us
         self._system = queries.catalog.system
+        self._definitions: dict[str, tuple[str, int, str | None]] = {}
 
     @property
     def model_hash(self) -> str:
@@ -41,7 +42,7 @@ class LoggedOverrides:
         async def add_shard(shard: int) -> None:
             prefix = f"{self.model_hash[:16]}/{shard}/"  # A digest covers rows, whose meaning is the model's.
             suffixes = ((key.removeprefix(prefix), digest) for key, digest in digests.items() if key.startswith(prefix))
-            known = {int(text): digest for text, digest in suffixes if text.isdecimal() and len(text) < 16}
+            known = {int(text): digest for text, digest in suffixes if text.isdecimal() and len(text) < 19}
             buckets = await self._queries.fetch_override_buckets(shard, since_us, known)
             reply.digests |= {f"{prefix}{key}": digest for key, digest in buckets.digests.items()}
             for key, records in buckets.records.items():
@@ -59,10 +60,13 @@ class LoggedOverrides:
         return self._convert_to_portable(marked)
 
     def has_sensor(self, record: PortableOverride) -> bool:
-        try:
-            return self._convert_to_portable([self._convert_to_local(record)]) == [record]
-        except NotFoundError:
-            return False
+        if (known := self._definitions.get(record.sensor_id)) is None:
+            try:
+                (own,) = self._convert_to_portable([self._convert_to_local(record)])
+            except NotFoundError:
+                return False
+            known = self._definitions[record.sensor_id] = own.sensor_kind, own.element_id, own.side
+        return known == (record.sensor_kind, record.element_id, record.side)
 
     async def append_record(self, record: PortableOverride) -> None:
         await self._queries.append_override(self._convert_to_local(record))

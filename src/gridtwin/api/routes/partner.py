@@ -14,7 +14,7 @@ from gridtwin.model.storage import MANIFEST_NAME
 from gridtwin.protocol import centres as wire
 from gridtwin.rollout.stamps import read_stamp
 
-MAX_QUERY_BYTES = 256 * 1024
+MAX_QUERY_BYTES = 2 * 2**20
 MAX_ARCHIVED_PAGE_COUNT = 10
 """Of closed alarms, for a partner that has missed their acknowledgements."""
 
