@@ -33,7 +33,7 @@ With 0 ms the traffic passes the same proxy. That run stands for one centre of a
 | 0 ms | 13, 14, 14 | 84, 93, 90 | 141, 169, 150 | 0 |
 | 20 ms | 34, 34, 34 | 282, 315, 306 | 425, 474, 412 | 0 |
 
-An acknowledgement pays one round trip, as expected. A version pays about ten: frames, each sweep of the merge tree, the stored parts and the commit. That alone
+An acknowledgement pays one round trip, as expected. A version pays about ten. They were not traced; frames, each sweep of the merge tree, the stored parts and the commit all cross the link. That alone
 misses the target of 250 ms, on a grid that is 60 times smaller than the real one. Keeping all workers at one site would save the sweeps; that was not tried.
 
 | | Two clusters | Three sites |
@@ -59,9 +59,9 @@ misses the target of 250 ms, on a grid that is 60 times smaller than the real on
   translation at once, or its node rejects the new indices for good.
 - Clock samples are separate (`ClockJudge`), because one list with two cluster clocks would let a wrong one flag readings at both. But then a reboot during one centre's outage left its whole backlog without a proof.
   So a sample that agrees with the gateway's clock is also given to a centre that is unreachable.
-- A queued batch took about 500 bytes of memory even when spooled. For one cluster, an outage stops everything anyway. In a pair, a centre that is away for days would have exhausted the gateway that feeds the other.
+- A queued batch took an estimated 500 bytes of memory even when spooled. For one cluster, an outage stops everything anyway. In a pair, a centre that is away for days would have exhausted the gateway that feeds the other.
   Whole segments now leave memory (`gateway_cold_segments.py`).
-- `drain` first waited for both centres, which would have hung every documented program during an outage.
+- `drain` does not wait for an unreachable centre, because every documented program would hang during an outage.
 
 | One flush of 30 readings with its acknowledgement (`gateway_cost.py`) | Python opcodes | CPU, best of 15, three runs |
 |---|---|---|
@@ -88,7 +88,7 @@ write that the partner has not confirmed waits until every lease that can lack i
 | A record that cannot be stored is skipped | The sensor differs in south's model, or north's clock dates the withdrawal ahead |
 | A lease outlasts a model change | A copy lands under a moved sensor's old key, after the change has copied its overrides |
 
-`tests/centres/test_override_simulation.py` runs the real copier of four nodes on a virtual clock, and shows that the first four each break the invariant. The second was found in only one of 40 seeds until
+`tests/centres/test_override_simulation.py` runs the real copier of four nodes on a virtual clock, and shows that the first four each break the invariant. The first 30 seeds missed the second until
 replies could outlast the start of a partition. The last is argued, not simulated.
 
 The wait costs 3 s for every override while the partner is away. Skipping it needs proof that no API node has granted a lease lately, and so shared state; that is not built.
@@ -139,3 +139,25 @@ They do not return by themselves, because each change costs operators their vers
 
 `python -m experiments.two_centres.faults DIRECTORY`: 200 s with 60,000 readings/s and TLS. It has three partitions of 20, 2 and 5 s across a 20 ms link, and then three losses. Four crews report and withdraw at random centres throughout.
 
+| | First run | Second run |
+|---|---|---|
+| The centre in use is paused: `OperatorClient`, console | 3.4 s, 3.6 s | 3.6 s, 3.8 s |
+| It is killed | 3.5 s, 1.6 s | 3.5 s, 1.7 s |
+| Its sequencer is paused | 4.9 s, 5.3 s | 5.1 s, 5.3 s |
+| Acknowledged readings that either centre lacks afterwards, of 12,200,955 | 0 | 0 |
+| Withdrawn reports applied with the warning; without it | 80; 0 | 73; 0 |
+| Versions with the warning before the first fault | 0 of 197 | 0 of 198 |
+| An override that is copied: median, maximum | 0.19 s, 2.6 s | 0.20 s, 2.7 s |
+| One that is not | 3.2 s, 3.9 s | 3.1 s, 3.6 s |
+
+The check allows a version the 0.2 s by which a frame can trail its shard, as in one cluster. The console ran without WebGL, and the losses ran without the 20 ms link. The simulated gateways
+have no spool, so `tests/centres/test_gateway_pair.py` and `test_clusters.py` cover that.
+
+Without traffic, on 10,000 buses, an API node took 0.053 cores while paired and 0.021 after `centre unpair`; each log node took 0.004 more. There, `model apply` took 8.8 s, and its copy 13.6 s more.
+
+## Not built
+
+- Copying readings, for a centre that was restored or was away beyond the spool's limit.
+- Gateways that learn of the partner from a Welcome. Today each needs a new profile and a restart.
+- The warning in stored versions, which needs the sequencer to hold the lease.
+- A run at full size, or on separate machines.
