@@ -14,7 +14,14 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, Int64Array, RecordArray
 from gridtwin.estimation import parameters
-from gridtwin.estimation.explanations.hypotheses import STATUS_KINDS, Explanation, Hypotheses, Hypothesis, Kind
+from gridtwin.estimation.explanations.hypotheses import (
+    STATUS_KINDS,
+    Explanation,
+    Hypotheses,
+    Hypothesis,
+    Kind,
+    get_cause_ages,
+)
 from gridtwin.estimation.explanations.reductions import (
     match_values,
 )
@@ -180,7 +187,8 @@ def _get_change_age(hypotheses: Hypotheses, gateway: int) -> int:
     rows = hypotheses.list_gateway_rows(gateway)
     steps = readings.take(rows[readings.ravel()["step_size"][rows] > 0])
     is_large = steps["step_size"] ** 2 > parameters.MIN_LONE_STEP_SIGMAS**2 * steps["variance"]
-    ages_us = [*np.sort(steps["step_age_us"])[1:2], *steps["step_age_us"][is_large]]
+    # A scan's small step may be a drift from before the freeze, which it dates only to after the previous scan.
+    ages_us = [*np.sort(get_cause_ages(steps))[1:2], *steps["step_age_us"][is_large]]
     return int(min([NO_AGE_US, *ages_us, *ends["change_age_us"][ends["gateway"] == gateway]]))
 
 

@@ -10,7 +10,7 @@ from typing import NamedTuple, TypeAlias
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array
+from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array, RecordArray
 from gridtwin.estimation import parameters
 from gridtwin.estimation.explanations.changes import Changes
 from gridtwin.estimation.explanations.equations import ANY_END_OPEN, ANY_POSITION, CLOSED_BRANCH
@@ -85,6 +85,12 @@ def is_covered(narrow: Hypothesis, wide: Hypothesis) -> bool:
         return narrow.subject // 2 == wide.subject
     is_graded = narrow.kind in GRADED_KINDS and narrow[:2] == wide[:2]
     return narrow.level <= wide.level if is_graded else narrow == wide
+
+
+def get_cause_ages(steps: RecordArray) -> IndexArray:
+    """Return the greatest age of the cause of each reading's step, which for a scan is that of the scan before it."""
+    is_scanned = (steps["confirmed_age_us"] == steps["age_us"]) & (steps["age_us"] > 0)
+    return np.where(is_scanned, steps["step_window_us"], steps["step_age_us"])
 
 
 class Hypotheses:
@@ -279,10 +285,7 @@ class Hypotheses:
     def _step_causes(self) -> tuple[Int64Array, IndexArray]:
         """The rows with a step, and the greatest age of the cause of each."""
         rows = np.flatnonzero(self._has_stepped & self.has_reading.ravel())
-        steps = self.evidence.readings.take(rows)
-        # The cause of a scanned reading's step may be as old as the scan before it.
-        is_scanned = (steps["confirmed_age_us"] == steps["age_us"]) & (steps["age_us"] > 0)
-        return rows, np.where(is_scanned, steps["step_window_us"], steps["step_age_us"])
+        return rows, get_cause_ages(self.evidence.readings.take(rows))
 
     def _list_missed_steps(self, gateway: int) -> Int64Array:
         if gateway not in self._missed_steps:

@@ -53,8 +53,8 @@ OLD_HELD_SIGMA_SHARE = 0.8
 """Derived: the same for readings that are over 5 s old, and so confirm no value of the last 5 s. The estimator covers a
 doubt with 4 sigmas, and this share covers it with COVERING_SIGMAS."""
 MAX_HELD_SIGMA_MW = 15.0
-"""Fitted, beside OLD_READING_SHARE of the value: for a value without a reading of its own. Its doubts last until all
-readings nearby are replaced, which withheld 1% of the values of a large grid with slow scans."""
+"""Fitted, beside OLD_READING_SHARE of the value: the most that rule 4 holds, unless the value's own reading is over 5 s
+old. Without this limit, brief doubts kept 1% of the values of a large grid with slow scans too wide for use."""
 MIN_VOLTAGE_ERROR_PU, MIN_POWER_ERROR_MW = 0.01, 5.0
 """Derived: a smaller error is no false value."""
 OLD_READING_SHARE = 0.05
@@ -213,7 +213,8 @@ def _update_history(past: RecordArray, value: float, sigma: float, read_at_us: i
 @compile_inline
 def _compute_min_sigma(past: RecordArray, value: float) -> float:
     change = abs(value - past["confirmed_value"])
-    limit = math.inf if past["is_read"] else MAX_HELD_SIGMA_MW + OLD_READING_SHARE * abs(value)
+    has_old_reading = past["is_read"] & (past["age_us"] > MAX_READING_AGE_US)
+    limit = math.inf if has_old_reading else MAX_HELD_SIGMA_MW + OLD_READING_SHARE * abs(value)
     held_sigma = min(past["held_share"] * past["held_sigma"], limit)
     return float(max(change * (1 / COVERING_SIGMAS), held_sigma))
 
