@@ -91,7 +91,15 @@ def assert_stopped_load_leaves_no_doubt(timeline):
 
 @pytest.mark.parametrize(
     ("end_buses", "area_count"),
-    [(PARALLEL_LINES[:3], 1), (PARALLEL_LINES, 1), (PARALLEL_LINES, 2), (PARALLEL_LINES, 4), (LOOP, 1), (LOOP, 2)],
+    [
+        (PARALLEL_LINES[:3], 1),
+        (PARALLEL_LINES, 1),
+        (PARALLEL_LINES, 2),
+        (PARALLEL_LINES, 4),
+        (LOOP, 1),
+        (LOOP, 2),
+        (LOOP, 4),
+    ],
 )
 def test_a_load_that_stops_behind_two_paths_rejects_no_status(end_buses, area_count):
     assert_stopped_load_leaves_no_doubt(create_loop_timeline(end_buses, area_count))
