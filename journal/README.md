@@ -96,6 +96,7 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [late-gateways](late-gateways.md) | False values beside late and silent gateways |
 | [benchmark-violations](benchmark-violations.md) | Causes of N210, E27 and E29, and their fixes |
 | [pegase-wrong-answers](pegase-wrong-answers.md) | Each remaining cause of E29, and three rules that keep suspects in a conclusion |
+| [lasting-faults](lasting-faults.md) | Keeping a fault's evidence until the next search; the fixes of E1, E7, H9, X32 and X58; their cost in coverage |
 | [final-checks](final-checks.md) | The last check of every state's labels and sigmas |
 
 ## History, what-ifs and alarms

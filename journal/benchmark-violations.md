@@ -111,8 +111,9 @@ its voltage alone gives it (`positions.py`).
 - **A late opening and a late reclosure counted as one period.** A client was reported to show cb-31898f wrongly for 7.31 s (`storm_poisson.toml --seed 9101`, with gateways seconds late), although the
   breaker was open for only 4.03 s. The reclosure makes the shown `closed` right, but the checker missed that if the late `open` arrived before its next look. A true operation now ends the period.
   The run was not reproduced, so this rests on those times. The two periods would be 4.03 and 3.28 s.
-- **Open:** `find_invented_values` judges on the true topology at the as-of time. A sample 70 ms after a restoration shows 6 buses as de-energized, from zero voltages that are still the newest readings.
-  Their loads are unobservable once they are live, so the zeros count as invented, although they are true within the 5 s that every other check allows.
+- **A restored bus.** `find_invented_values` judged only on the true topology at the as-of time. A sample 70 ms after a restoration shows 6 buses as de-energized, from zero voltages that are still the newest readings.
+  Their loads are unobservable once they are live, so the zeros counted as invented. But a value is inferred if fresh readings determine it, and the open statuses were still fresh.
+  So the checker was wrong. It now also judges on the topology before each operation whose correct status has not been delivered (`tests/verification/test_invented_values.py`).
 
 ### Other violations seen, and not traced
 

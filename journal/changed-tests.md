@@ -117,3 +117,11 @@ Q115's test allows the one late version that the manual states as a limit. Q113'
 | N203 | It finds a digit by the former layout of `clock.json` | `ingest/test_spool_files.py`: `test_a_changed_digit_in_each_file_changes_no_reading` |
 | B6, only on an overloaded machine | A version under 5 s old passes for the log's restart, and the read is repeated for only 8 s. It got the retry signal of a starting node twice, and held in all three cases later. | None is needed |
 | `check_upgrade.py` | The restore of a backup of 0.4.0 needs `credentials confirm` | The same script with that command; `tests/compatibility` |
+
+## Lasting faults in 0.5.0
+
+| Change | Verdict |
+|---|---|
+| The expected failures of E1 (460593), E7 (420005), H9, X32, X58, the marginal openings and one busbar split's coverage became tests | The same assertions |
+| A test of the twins patches `_estimate_on_topology`, into which the patched code moved | The same assertion |
+| `find_invented_values` accepts what the topology before an undelivered operation determines | Laxer only until its correct status is delivered; see [the reason](benchmark-violations.md#two-errors-of-the-checker) |

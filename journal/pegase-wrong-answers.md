@@ -1,5 +1,7 @@
 # The remaining wrong answers of `field_pegase.toml --seed 2201`
 
+[Lasting faults](lasting-faults.md) continues this note, and fixes most of what is open here.
+
 **Problem.** E29 had two wrong positions of about 6 s, and four false values without a known cause. Each was traced in `benchmarks.replay.scenario`, with `--interval-ms 220 --worker-count 4`,
 by recording every conclusion and the costs of its rivals. Which values are false depends on the order of the searches, so this replay has two that an earlier one lacked, and lacks one.
 
@@ -7,7 +9,7 @@ by recording every conclusion and the costs of its rivals. Which values are fals
 
 | Wrong answer | Cause | State |
 |---|---|---|
-| cb-14249 closed for 6.3 s on a cluster | Its opening moves two readings by 4.6 sigma, so it is decidable. Searches scored it 7.7 above the best explanation, within the margin of 12. But it only *adds* a hypothesis, so it was dropped as a wider form of the best one. Counting every added position as a rival (`experiments/marginal_openings.patch`) fixes it, but breaks three tests: two correct breakers stay unknown after loads stop, an unreported line's sigma grows too wide, and case9241pegase in 72 areas leaves the reference by over 0.1 sigma. | Open |
+| cb-14249 closed for 6.3 s on a cluster | Its opening moves two readings by 4.6 sigma, so it is decidable. Searches scored it 7.7 above the best explanation, within the margin of 12. But it only *adds* a hypothesis, so it was dropped as a wider form of the best one. Counting every added position as a rival fixes it, but breaks three tests: two correct breakers stay unknown after loads stop, an unreported line's sigma grows too wide, and case9241pegase in 72 areas leaves the reference by over 0.1 sigma. | Open |
 | Bus 7230, 429 MW for 349, 1.3 s from 18.26 s | Two meters only check each other. Their rivalry was scored before a challenge elsewhere improved the best explanation by 11.8, which left it outside the margin. Scored again, it is 1.1 behind. | Fixed |
 | Branch 9782, -24 Mvar for -6, 1.05 s from 18.93 s | A swapped sensor had been rejected for seconds. A step nearby made its reading count as obsolete, and such a reading is discarded only until the next report. | Fixed |
 | Branch 13358, 289 MW for 561, 1.2 s from 5.39 s | A meter halves. The first search, 0.2 s later, finds no fault. The next is due at once and finds it, but waits 0.74 s. Without a residual, a late search withholds nothing. | Open |

@@ -31,3 +31,5 @@ Alone, the second passes seeds 5 and 6, but [adds false values elsewhere](E6-unr
 Restricted to absent steps that an already fitted event cancels, it leaves the false value for 3.2 s.
 
 **Since 0.5.0,** see the [final checks](../final-checks.md). Their tests replace the expected failures that are named here, except those of E1 and of coverage.
+
+**Seed 460593** is fixed: a change stays unconfirmed while a search is pending. See [lasting faults](../lasting-faults.md).

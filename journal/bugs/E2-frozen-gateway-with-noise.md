@@ -1,6 +1,6 @@
 # E2: A gateway that froze with noise kept a tripped branch closed
 
-[Gateway disputes](../gateway-disputes.md) continues this note.
+[Gateway disputes](../gateway-disputes.md) and [lasting faults](../lasting-faults.md) continue this note.
 
 Partly fixed. **Found by** the generated instances: 13 of the 17 wrong breakers among the seeds 200000 to 201999.
 

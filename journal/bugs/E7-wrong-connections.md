@@ -15,7 +15,7 @@
 | One bad meter, gateway or status fits every reading, and the rival costs 16 to 32 more. | `wrong_connection` 114, 305, 312, 420006; `busbar_split` 209 | [Fixed](../gateway-disputes.md#wrong-models); 420006 was not run again |
 | Unmetered injections absorb the error, and only distant losses misfit. | `capacitor_bypass` 12 | Open |
 | Areas with regions of different sizes blame different faults. | `capacitor_bypass` 216 (1.1 s) | Open |
-| Only another area's larger region contains the loop that shows the impedance. The branch's own area never grants it: -189 ± 1 MW for 8, for 8.3 s. | `capacitor_bypass` 420005 | Open. Extending the region of a woken area was not tried. |
+| Only another area's larger region contains the loop that shows the impedance. The branch's own area never grants it: -189 ± 1 MW for 8, for 8.3 s. | `capacitor_bypass` 420005 | [Fixed](../lasting-faults.md#searches-and-disputes): that area extends its region too |
 | Two taps and an impedance fit, and the rival is not found. | `busbar_split` 306 | Open |
 
 In the seventh row both explanations fit, such as one bad meter and a line that ends at that meter's bus. Only the priors separate them.
@@ -31,7 +31,7 @@ mend `busbar_split` 100, and lowered the coverage of `wrong_connection` 108 from
 of 42 cases of the three faults above failed; one of them was then fixed. Good sensors are still listed as rejected where the
 connections are in doubt, up to 93, and the model is not named.
 
-**Tests.** `tests/estimation/test_connections.py`; open: `tests/known_bugs/test_field_faults.py`.
+**Tests.** `tests/estimation/test_connections.py`.
 
 **Cost.** The mean coverage of those 120 cases fell from 0.960 to 0.947, and that of 152 generated instances from 0.9775 to 0.9772.
 The third to fifth rows, with E8, E12, E25 and X21, left 2 failures for 5 in 114 instances from seed 370000 and 46 outside cases from seed

@@ -4,6 +4,9 @@
 
 **Symptom.** Reported switching under slow scans. Correct meters are listed as reversed for 3 s; a correct status is doubted for over 5 s.
 
-**Cause.** Not established.
+**Cause** of Q102. A reported opening stays unconfirmed until a reading nearby steps, which takes up to one scan.
 
-**Open.** It has no fix and no test.
+**Fix.** An opening that two gateways report needs no such step. Of 40 random switching sequences, 20 have a breaker that is unknown for over 5 s, for 24;
+unknown positions in all their versions fell from 13,677 to 7,923.
+
+**Open.** An operation that only one gateway reports still waits for the scan. Q101 did not occur in those sequences.

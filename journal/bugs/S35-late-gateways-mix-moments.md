@@ -7,3 +7,5 @@
 **State.** Open. It is the mechanism of E10, whose file has what was tried; a step beside a late gateway now starts a search.
 
 **Test.** The case E10 of tests/known_bugs/test_field_faults.py, expected to fail.
+
+**Since 0.5.0,** its last generated instance, 460593, holds. See [lasting faults](../lasting-faults.md).

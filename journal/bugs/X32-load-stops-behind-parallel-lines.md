@@ -14,5 +14,5 @@ stopped, because the angle difference vanished. Equal angles no longer confirm a
 
 **Cost.** None was seen in 400 random scenarios and 70 generated instances.
 
-**Open.** No area sees the whole of an idle loop through three areas, so its breakers stay unknown
-(`tests/known_bugs/test_estimator_doubts.py`).
+**A loop through three areas.** No area sees the whole of it. The trace now also ends at a live bus whose metered load stopped with the flow.
+With an unmetered load, the loop's breakers can still stay unknown.

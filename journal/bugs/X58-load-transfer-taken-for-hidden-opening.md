@@ -1,4 +1,4 @@
-# X58: a load transfer is taken for a hidden opening (open)
+# X58: a load transfer is taken for a hidden opening
 
 **Found by** random scenarios of an independent, model-run test of the estimator's fixes (seed 8043).
 
@@ -9,6 +9,7 @@ another unmetered bus. That closed branch, its flow and the load's bus stay unkn
 invented. `_test_branches` keeps that verdict (`was_invented`) for as long as the flow is too uncertain to refute it, also after the report.
 
 **Attempt.** Without that rule the case passes. It was kept, because it stops a real hidden opening from becoming `closed, observed`.
-A fix must retest only verdicts from between the two status scans, and a search does not have the time of the earlier one.
 
-**Test.** `tests/known_bugs/test_events_after_openings.py`.
+**Fix.** Only verdicts from between the two status scans are retested. The evidence now has the time of the earlier one.
+
+**Test.** `tests/estimation/test_hidden_openings.py`.

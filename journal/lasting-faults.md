@@ -1,0 +1,63 @@
+# Faults that outlast the estimator's memory of them
+
+**Problem.** `field_pegase.toml` had false values for up to 6.4 s and wrong positions for up to 10.9 s ([E29](pegase-wrong-answers.md)). Most had one cause in common:
+the estimator had seen the fault, and forgot it too early. A sensor's step expired after 13 s, a discard ended with the next report, and a change counted as
+confirmed before any search had read it. Searches wait 0.7 s at the median and 1.5 s at p90, so the next one came too late for the limit of 1 s.
+
+**Method.** Each wrong answer was traced in `benchmarks.replay.scenario`, with `--interval-ms 220 --worker-count 4`. Seeds 2201, 7 and 11 were used in development;
+12 and 13 first as a check, and then in development too. No timing is repeatable, so two replays of one seed differ in which faults become visible.
+
+## Evidence that now lasts
+
+| Change | Found at | Small test |
+|---|---|---|
+| The sigmas cover a sensor's latest step at any age, and anywhere if it exceeds 10 sigma and no other reading checks it | 2201: branches 6743, 13358; 11: bus 3170 | `test_lasting_faults.py` |
+| That bound uses the readings' undiscounted weights, because a discount ends with the next report | 7: branch 10125 | None |
+| A blamed sensor stays discarded until the next search. The shorter discard of an obsolete one is deleted. | 7: branch 13613; 13: branch 12249 | None |
+| A change is unconfirmed while a search is pending | Instance 460593 (E1, S35) | `test_lasting_faults.py` |
+| Reversed or swapped readings do not confirm each other against a discarded one | 7: branch 726 | `test_lasting_faults.py` |
+
+## Positions
+
+| Change | Found at | Small test |
+|---|---|---|
+| Near a suspected fault, a status is unused if the branch's meters bring the other position within the margin. Unlike the withdrawn patch, this adds no rival to the search. | 2201: cb-14249 | `test_marginal_openings.py` |
+| Advanced readings confirm no doubted branch, because their prediction took it as closed | 7: branch 11439, 10.9 s | None |
+| A Q reading refutes an opening as a P reading does | 13: branch 6763 | None |
+| An opening that two gateways report needs no confirming step | Q102 | `test_switching_sequences.py` |
+| A hidden opening is retested if it was concluded between the two status scans of a reported one | X58 | `test_hidden_openings.py` |
+| A metered load that stops at a live bus explains an ended flow, without the rest of the loop | X32 | `test_ended_flows.py` |
+
+## Searches and disputes
+
+| Change | Found at |
+|---|---|
+| A step among deadbands requests a search, as one among slow scans did | Instance 720057 (E2) |
+| An area extends its region when a neighbour's larger region blames one of its branches | `capacitor_bypass` 420005 (E7) |
+| A gateway is not listed while a rival within a cost of 4 spares it | H9 |
+| A scan's small step dates from the scan before it, so that a drift from before a freeze does not clear the gateway | 2201: branch 14919 |
+
+## Coverage
+
+The changes above withhold more. These return some of it. Gains are in percentage points.
+
+| Change | `field_pegase` | Generated instances |
+|---|---|---|
+| A held sigma is at most 15 MW plus 5% of the value | 0.85 | 0.33 |
+| Except where the value's own reading is over 5 s old. Without that, branch 14444 of one replay was false for 1.7 s. | about -0.3 | -0.14 |
+| A zero injection that a solve leaves unbalanced gets a local round | | 0.12 |
+| A sensor that steps alone disputes no gateway, and the raw drift of advanced readings ends a dispute | Not measured alone | |
+
+Disputes still cost 1.0 and 0.4 points. **Not adopted:** ending one by a chi-square test of all the gateway's readings, which was only 3% sooner than the rule of two readings.
+
+## Results
+
+RESULTS
+
+**What remains.**
+
+- **Trips that move no reading.** cb-14006 (5.5 s) is behind a frozen gateway, and so is a branch of 0.8 MW in `field_storm` (7.4 s). Seed 12 has an unmetered one of 0.5 MW with both statuses stuck (12.9 s).
+  The checker counts them, because a twin may have no other fault.
+- **Instance 460680.** The checker exempts its wrong position, but not the voltage that is inferred through it. An unrelated load that the model lacks rules out a twin.
+- **Instance 720053.** Its breaker is wrong for 6.3 s. Its best twin misses one reading by 3.01 sigma, just beyond the limit of 3.
+- **Late searches.** A search takes 63 solves on average, and no kind of hypothesis dominates them.
