@@ -15,4 +15,5 @@ stopped, because the angle difference vanished. Equal angles no longer confirm a
 **Cost.** None was seen in 400 random scenarios and 70 generated instances.
 
 **A loop through three areas.** No area sees the whole of it. The trace now also ends at a live bus whose metered load stopped with the flow.
-With an unmetered load, the loop's breakers can still stay unknown.
+Only a measured flow is explained so; with inferred ones too, a tripped parallel line with stuck statuses returned to `closed`.
+With an unmetered load or branch, the loop's breakers can still stay unknown.
