@@ -52,12 +52,24 @@ Disputes still cost 1.0 and 0.4 points. **Not adopted:** ending one by a chi-squ
 
 ## Results
 
-RESULTS
+These are single replays. A wrong answer is one value or breaker end beyond its time limit. The coverage is the mean of the versions within 1 s of five times.
+"After" is the final code for seeds 2201 and 15, and an earlier stage for the others.
+
+| `field_pegase`, seed | Used in development | Wrong answers before | After | Coverage before, % | After |
+|---|---|---|---|---|---|
+| 2201 | Yes | 8 | 2, the ends of cb-14006; the longest false value lasts 0.7 s | 94.2 | 94.6 |
+| 7 | Yes | 8 | 1, for 1.2 s | 92.3 | 93.4 |
+| 14 | No | | 0 | | 93.1 |
+| 15 | No | | 14, all of one trip, for up to 4.1 s | | 92.8 |
+
+`field_storm` with seed 2201, at 2 million readings per second, has a coverage of 97.7%, one wrong position, and one false value for 2.2 s, while searches wait 2 to 3 s.
+80 new instances with a frozen gateway, from seed 721000, have the same three failures before and after, and a coverage of 96.1%.
 
 **What remains.**
 
 - **Trips that move no reading.** cb-14006 (5.5 s) is behind a frozen gateway, and so is a branch of 0.8 MW in `field_storm` (7.4 s). Seed 12 has an unmetered one of 0.5 MW with both statuses stuck (12.9 s).
-  The checker counts them, because a twin may have no other fault.
+  In seed 15, 31 MW move to a parallel path whose meters are all at the frozen gateway. The checker counts its flows from 8 s after it.
+  It counts these trips because other faults are near, and a twin may have no other fault.
 - **Instance 460680.** The checker exempts its wrong position, but not the voltage that is inferred through it. An unrelated load that the model lacks rules out a twin.
 - **Instance 720053.** Its breaker is wrong for 6.3 s. Its best twin misses one reading by 3.01 sigma, just beyond the limit of 3.
 - **Late searches.** A search takes 63 solves on average, and no kind of hypothesis dominates them.
