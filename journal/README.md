@@ -138,6 +138,9 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [kernel-cache](kernel-cache.md) | A cache of compiled kernels that survives damage |
 | [model-import](model-import.md) | Reading MATPOWER, pandapower and power-grid-model files |
 | [topology-processor](topology-processor.md) | Node-breaker substations ahead of the estimator; RAW, CGMES and XIIDM; `model check` |
+| [switch-statuses](switch-statuses.md) | Wrong switch statuses that no meter contradicts, and crew reports that last until withdrawn |
+| [substation-cost](substation-cost.md) | Needless expansions, the sparse encoding of versions, and the import's time |
+| [study-cases](study-cases.md) | Exports for planning tools |
 
 ## Speed
 

@@ -6,7 +6,7 @@ A utility's model has about ten switches and ten nodes for each bus. As couplers
 blanked a substation, and RAW, CGMES and XIIDM files could not be read. The target was 380,000 switches on the full grid at 1.3 times a worker's CPU
 time, with wrong statuses detected as at branch ends. [The user guide](../docs/substations.md) has the resulting rules.
 
-**The estimator meets that target and the whole version does not.** See [Cost](#cost).
+**The estimator meets that target and the whole version does not.** See [Cost](#cost). [substation-cost](substation-cost.md) and [switch-statuses](switch-statuses.md) continue this note.
 
 ## Options
 
@@ -41,7 +41,6 @@ The new columns (`switch_kind`, `source_id`, `is_manual`) are stored only if use
 | Expand on every suspicion | 253 ms of CPU per attempt under field conditions | At most every 10 s: 117 ms |
 | Rebuild within the attempt up to 1,000 buses | A gap of 989 ms at 900 buses | Up to 300 buses; in steps above |
 | History expands only on a split | A late voltage reading on an isolated node changed nothing (P9) | It also expands where that could determine a value |
-| Drop the records of open bays from checkpoints, against T1 | No effect | Reverted |
 | Inline the kernels' helpers | Expansion 20.4 to 12 ms, reduction 4.9 to 3.4 ms | Kept, although compiling takes 43 s in place of 28 s |
 
 ## Cost
@@ -95,23 +94,3 @@ About 120 random operations with wrong, invalid or missing statuses on case30, a
 | False flows in a loop through an unknown switch, for 1.6 s | The estimator solved with the switch open, and withheld only its position | The loop's flows are unknown |
 
 With the first, third and fourth, the replay's violations fell from 12 to 7 (seed 1) and from 25 to 6 (seed 2), at the same share of unknown values. Seed 3 had 47 before.
-
-What remains of T3:
-
-- A false opening in a loop, or a stuck status of an idle bay, leaves no residual. The position is `critical`, but the switches' flows that follow from it are not flagged.
-  The checker counts some of them, probably because its exemptions solve only four branches around an error, which ends inside a substation.
-- A gateway that restarted with zeros was believed for 1.1 s after its group's expansion. The cause is not known.
-- A gateway that freezes across a trip is E2.
-
-T1 also follows a plain failover of an expanded group. The bay breaker of the tripped line is always reported closed, so the estimator doubts it, and
-`DisputeTracker` asks whether the gateways nearby have responded to the trip. A checkpoint keeps the steps of the ended flows, which are the cause (3 of 126 steps in the test), but
-no response. So a sound gateway is disputed as frozen, for 27 s. Ignoring causes from before a handover would miss real freezes; the checkpoint needs each gateway's latest change instead.
-
-## Next steps
-
-1. Publish the reduced state and the switch rows, and expand at the reader. That removes most of the expansion and the encoding, and is the only route to 1.3.
-   Until then, a fast path for groups whose positions and labels are unchanged would shorten the expansion.
-2. Keep the prepared areas that a rebuild does not change, and cache the reduction for past states. Then run the storm at full size.
-3. Exports as a study case, RAW and XIIDM.
-4. Crew reports that last until withdrawn. Their watches see only the analog readings at the switch's own nodes.
-5. One-line diagrams of substations, several ratings for a branch, and quality metrics for Prometheus.

@@ -1,0 +1,52 @@
+# Wrong and missing switch statuses
+
+Continues [topology-processor](topology-processor.md), and closes T1 and most of T3. [The user guide](../docs/substations.md#the-topology-processor) has the rules.
+
+## Statuses that no meter contradicts
+
+These are undecidable. `tests/topology/test_unchecked.py` shows for each that a grid without a fault gives the same noise-free readings within 0.01 sigma, and asserts the protection in both forms of a group.
+
+| Wrong status | What it falsified | Protection | Why not more |
+|---|---|---|---|
+| `open` in a ring that is normally closed | Every flow of the ring | The flows stay unknown | |
+| `open` for a bay's second busbar disconnector | The flows of both disconnectors and the coupler | They are `critical` | That is the normal state of every double-busbar bay, so withholding would remove most switches' flows |
+| `closed` before nodes without a flow or a voltage sensor | Their energization and voltages | They are `critical`, with the status's age | The same holds for every idle bay |
+
+The checker has no exemption for them.
+
+## Faults that were decidable
+
+| Fault | Cause | Now |
+|---|---|---|
+| False zeros for 1.1 s after a gateway restarted with zeros | Its zeros and open statuses agree with each other. The estimator distrusts the gateway, but the processor took the open bays of its loads from the frame, and the new estimator of an expansion had no record of the distrust. | `withhold_reported_outages`; an open bay of a distrusted gateway proves nothing; a group that is settling withholds injections and its terminals' flows too |
+| A line or busbar behind an assumed opening was shown as de-energized | Two special cases covered only bays | `assumptions.py` replaces both: no outage rests on an assumed opening |
+| An injection behind an unknown bay had a value (P11) | Its added bus was joined as if the bay were closed | It is unknown |
+| T1: a sound gateway was disputed for 27 s after an expansion or a failover | Not the checkpoint, as the earlier note supposed. A dead line made every nearby live voltage a witness against its gateway, even across open switches. | Only buses that no open report separates are witnesses |
+
+The other half of T1, contradicted switches at the far end of a line that a split idles, is the rule for any line without charging that is opened at one end. It stays.
+
+`field_small.toml` with `substations = "mixed"`, replayed for 35 s:
+
+| Seed | 1 | 2 | 3 |
+|---|---|---|---|
+| False values before | 0 | 5 | 63 |
+| After | 0 | 2 | 10 to 15 |
+
+Seed 2 has a line of 0.6 MW with both ends' statuses stuck; the nodes of its dead bay are shown as live, and `critical`, for 2.8 s. It is not shown to be undecidable.
+Seed 3 has a gateway that freezes with noise (E2, up to 3.1 s), and a rebuild after which the new estimator needs 1.1 s to find a load that the model lacks again, as after any failover.
+A replay of the storm on 7,600 buses had no violation.
+
+Good sensors that were flagged, in a replay on 900 buses: 6.5e-5, against 1.3e-4 on the bus-branch grid and a target of 1e-3.
+
+## Crew reports that last until withdrawn
+
+A hand-operated switch keeps its position for months, but an override ends after at most 7 days, and retention, moves and the reports' proofs all rely on that limit.
+
+| Option | Result |
+|---|---|
+| No expiry | A shard would have to keep the entry beyond its retention, and every past state would scan without a bound |
+| Change the normal position | A model change for each operation, and no author, reason or overruling |
+| Log the report again every day (chosen) | No reader changes. A renewal is a function of the last record and the day, so every API node writes the same bytes, without a leader. |
+
+A renewal is dated 3 days back and ordered by the time of the first entry, so that it never replaces a withdrawal that its writer has not seen. It keeps the report's state:
+an overruled report stays overruled, and one whose state is lost never applies. Only switches without a sensor may have such a report.
