@@ -8,6 +8,7 @@ import pytest
 from gridtwin.contingency.switching.check import check_order
 from gridtwin.contingency.switching.operations import resolve_steps
 from gridtwin.errors import InvalidInputError, NotFoundError
+from gridtwin.model.grid import SwitchKind, get_end_buses
 from gridtwin.model.importers import load_model
 from gridtwin.model.power_flow import solve_power_flow
 from gridtwin.model.sensors import Position
@@ -16,7 +17,7 @@ from gridtwin.model.state import Label, create_unknown_state
 from gridtwin.protocol.switching import OrderStep, SwitchingOrder
 from tests.contingency import substation
 from tests.contingency.substation import find_bay, get_switch_id
-from tests.topology.support import create_switched_case, estimate_offline
+from tests.topology.support import create_substations, create_switched_case, estimate_offline
 from tests.whatif.cases import CASE_DIRECTORY, create_exact_state, create_system, load_unlimited_system
 
 
@@ -161,3 +162,24 @@ def test_an_order_on_an_unknown_grid_does_not_pass(regulated_system):
     state = create_unknown_state(14, 20, len(regulated_system.breakers))
     result = run_order(regulated_system, state, ("open_branch", 2))
     assert (result.verdict, result.steps) == ("cannot_answer", [])
+
+
+@pytest.mark.parametrize("layout", ["single_busbar", "ring", "breaker_and_a_half"])
+def test_isolating_a_breaker_and_restoring_it_switches_no_current_with_a_disconnector(layout):
+    system = create_substations(layout, "case14", 1)
+    state, branches, ends = (
+        estimate_offline(create_switched_case(system)),
+        system.grid.branches,
+        get_end_buses(system.grid),
+    )
+    names = dict(
+        zip(system.breakers.branch_index, system.sensors.id[system.breakers.sensor_index].astype(str), strict=True)
+    )
+    for breaker in np.flatnonzero(branches.switch_kind == SwitchKind.BREAKER)[::7]:
+        is_beside = np.isin(ends, ends[breaker]).any(axis=1) & (branches.switch_kind == SwitchKind.DISCONNECTOR)
+        ids = [str(names[row]) for row in (breaker, *np.flatnonzero(is_beside))]
+        steps = [("open_breaker", name) for name in ids] + [("close_breaker", name) for name in ids[::-1]]
+        result = run_order(system, state, *steps)
+        assert list_problems(result)[1:-1] == [[]] * (len(steps) - 2), breaker
+        if layout == "single_busbar" and result.steps[0].switched_mva > 1:
+            assert list_problems(run_order(system, state, steps[1]))[0][0] == "breaks_current"
