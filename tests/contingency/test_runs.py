@@ -3,6 +3,7 @@
 import msgspec
 import pytest
 
+from gridtwin.alarms.contingencies import list_changes_without_run
 from gridtwin.alarms.table import AlarmTable, Change, Checkpoint
 from gridtwin.api.contingency_alarms import describe_conditions
 from gridtwin.errors import UnavailableError
@@ -129,6 +130,10 @@ def test_an_alarm_needs_the_deadband_and_ends_only_on_a_run_that_checked_its_ele
 
     assert apply_run(1, 101) == []
     assert apply_run(2, 110) == apply_run(3, 101) == [(weak, "unacknowledged", False)]
+    assert [(item.is_unknown, item.ended_at) for item in list_changes_without_run(alarms.open.values(), None)] == [
+        (True, None)
+    ]
+    assert [item.ended_at for item in list_changes_without_run(alarms.open.values(), "now")] == ["now"]
     assert apply_run(4, 90, outage_count=3) == [(weak, "unacknowledged", True)]
     unchecked_bus_ids = [int(small_system.grid.buses.id[branches.from_bus_index[2]])]
     assert apply_run(5, 90, unchecked_bus_ids=unchecked_bus_ids) == [(weak, "unacknowledged", True)]

@@ -46,6 +46,20 @@ def _list_risks(run: ContingencyRun, generator_bus_ids: dict[int, int]) -> Itera
                 )
 
 
+def _select_active(listed: Iterable[Condition]) -> dict[str, Condition]:
+    return {
+        item.key: Condition(**{name: getattr(item, name) for name in Condition.__struct_fields__})
+        for item in listed
+        if item.kind == "contingency" and item.ended_at is None and not item.key.endswith(EARLIER_KEY_SUFFIX)
+    }
+
+
+def list_changes_without_run(listed: Iterable[Condition], ended_at: str | None) -> list[Condition]:
+    """Without a current run, the alarms are unknown. With `ended_at`, no run will follow, so they end."""
+    active = _select_active(listed).values()
+    return [replace(item, is_unknown=True, ended_at=ended_at) for item in active if ended_at or not item.is_unknown]
+
+
 class ContingencyConditions:
     """`elements` and `generator_bus_ids` are those of the run's model."""
 
@@ -87,11 +101,7 @@ class ContingencyConditions:
     def list_changes(self, run: ContingencyRun, listed: Iterable[Condition]) -> list[Condition]:
         """Return the conditions that `run` raises, ends, or can no longer confirm. `listed` are the open alarms."""
         assert run.as_of is not None
-        active = {
-            item.key: Condition(**{name: getattr(item, name) for name in Condition.__struct_fields__})
-            for item in listed
-            if item.kind == "contingency" and item.ended_at is None and not item.key.endswith(EARLIER_KEY_SUFFIX)
-        }
+        active = _select_active(listed)
         found: dict[str, Condition] = {}
         for risk in _list_risks(run, self._generator_bus_ids):
             condition = self._create_condition(risk, run.as_of)

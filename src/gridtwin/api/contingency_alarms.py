@@ -6,11 +6,12 @@ from typing import TYPE_CHECKING
 import structlog
 from aiohttp import hdrs, web
 
-from gridtwin.alarms.contingencies import ContingencyConditions
+from gridtwin.alarms.contingencies import ContingencyConditions, list_changes_without_run
 from gridtwin.alarms.elements import describe_elements
 from gridtwin.api.reports import describe_model
-from gridtwin.errors import GridtwinError
+from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.model.system import System
+from gridtwin.model.times import format_time
 from gridtwin.protocol.alarms import Alarm
 from gridtwin.protocol.contingencies import MAX_PAGE_ROW_COUNT
 from gridtwin.runtime.status import fetch_node_status, get_release
@@ -60,8 +61,17 @@ class ContingencyAlarms:
 
     async def _apply_new_run(self) -> None:
         services = self._services
-        run = (await services.contingencies.get_status(Page(0, 0), is_for_person=False)).finished
-        if run is None or run.version <= self._applied_version:
+        try:
+            run = (await services.contingencies.get_status(Page(0, 0), is_for_person=False)).finished
+        except UnavailableError:
+            run = None
+        if run is None or run.is_stale:
+            is_enabled, self._applied_version = services.context.config.contingencies.cores_per_node > 0, 0
+            ended_at = None if is_enabled else format_time(services.context.clock.get_time_us())
+            if changes := list_changes_without_run(services.alarms.store.table.open.values(), ended_at):
+                await services.alarms.store.commit_alarms(lambda table: table.plan_conditions(changes))
+            return
+        if run.version <= self._applied_version:
             return
         row_count, version = run.finding_counts["no_solution"] + run.finding_counts["limit"], run.version
         if row_count or any(alarm.kind == "contingency" for alarm in services.alarms.store.table.open.values()):
