@@ -15,6 +15,7 @@ from llvmlite import ir
 from numba.core import cgutils
 
 from benchmarks.replay import attempts
+from gridtwin.columns import Columns
 from gridtwin.estimation.area import Area
 from gridtwin.estimation.stages.solving import Solver
 
@@ -57,6 +58,9 @@ def wrap_stage(owner, name, durations_s):
         arrays = {key: value for holder in holders for key, value in vars(holder).items()}
         used_count = 2 * area.tables.link_start
         arrays = [arrays[key] for key in STAGE_ARRAYS[owner, name].split()]
+        tables = [array for array in arrays if isinstance(array, Columns)]
+        arrays = [array for array in arrays if not isinstance(array, Columns)]
+        arrays += [table[field] for table in tables for field in table.dtype.names]
         arrays = [array[:used_count] if len(array) == len(area.tables.rows) else array for array in arrays]
         return np.array([(array.ctypes.data, array.nbytes) for array in arrays])
 

@@ -8,6 +8,13 @@ This entry continues [stage-kernels](stage-kernels.md). The goal was 25 ms of CP
 `perf record -e cpu-clock` sampled the attempts alone; each sample was assigned to the kernel with the nearest lower address, and to its instruction.
 The machine was the same Xeon virtual machine, with a load average of 25 to 75 on 32 hardware threads. One commit took 45 to 60 ms at different times, so only simultaneous runs compare.
 
+All changes together, in simultaneous runs against the commit before them. The later one also has new checks of labels, and huge pages:
+
+| ms, before and after | Mean worker | Slowest worker | Critical path | Searches |
+|---|---|---|---|---|
+| `storm.toml`, seed 7403 | 47.2, 34.7 | 54.9, 40.3 | 61.5, 46.1 | 16.0, 12.1 |
+| `normal.toml`, seed 7402 | 51.6, 40.3 | 59.3, 46.9 | 66.5, 52.2 | 15.4, 9.9 |
+
 An area has 943 quantities, 1,432 rows, 361 branch ends and 35 boundary buses, and 1.5 MB of arrays. Before this work, in one run of 59.4 ms:
 
 | Kernels | Python and NumPy | OpenBLAS | `malloc`, `memset`, `libm` |
@@ -88,4 +95,6 @@ The profile is flat. Of about 40 ms on this machine, the tree takes 10, the area
 - **The tree** spends 4 ms in products and 6 in copying, packing and scattering. Products that work on the packed blocks could save about 3.
 - **Python** waits for its objects, which each sweep evicts: no line takes over 0.4 ms. Only an explainer whose timers are in a struct would let one kernel pass over all quiet areas.
 - **Cache misses** take up to 6 ms. They could overlap with the factorization, if that prefetched the next area's tables.
+- **New sparsity patterns** took 1.7 ms of each attempt in one overloaded cluster run, and 0.2 in the replay. The cause of the difference is unknown.
+- **The offline estimate** of ACTIVSg25k is 7.0 times as fast as power-grid-model when warm and 3.5 times from a flat start, for goals of 15 and 4. Warm, that would be 0.45 ms for each area, and one round takes 0.75.
 - **Workers' cores** also depend on the number of attempts: at 7 a second, 2 cores leave 36 ms for an attempt with its searches, frames and encoding.

@@ -140,6 +140,8 @@ This is a bound from counts: no held design was built again, and `storm_poisson.
 
 ## What stands in the way
 
+[Column tables](column-tables.md) continues from this list.
+
 - **The passes over the tables take three times their bound.** No kernel in them is above 2.1 ms. Nearly half of their time is the first touch of records that are 48 to 184 bytes wide, of which
   a pass reads a few. The rest is branches on noisy data. Columns instead of records, or separate tables for the status and the electrical terms of the ends, would cut both, and let the compiler
   vectorize. They change every kernel, and the searches' access from Python. `doubts` is mostly zeros, and is read in three stages.
