@@ -22,7 +22,7 @@ import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet
 
-from gridtwin.model.export import FILE_EXTENSIONS, export_state
+from gridtwin.model.export import FILE_EXTENSIONS, STUDY_FORMATS, export_state
 from gridtwin.model.importers import load_model
 from gridtwin.model.power_flow import solve_power_flow
 from gridtwin.model.sensors import FIRST_BRANCH_KIND, SensorKind
@@ -156,7 +156,7 @@ def measure_case(name, arguments, directory):
     measure_command("model import", "model", "import", model_path, "--sensors", sensors_path, "--output", system_path)
     measure_command("estimate from a system directory", "estimate", system_path, *options)
     measure_command("estimate from files", "estimate", model_path, "--sensors", sensors_path, *options)
-    for file_format in FILE_EXTENSIONS:
+    for file_format in (name for name in FILE_EXTENSIONS if name not in STUDY_FORMATS):
         started_s = time.process_time()
         size = len(export_state(result.system, result.state, None, 1, result.as_of_us, file_format))
         print(
