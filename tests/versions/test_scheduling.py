@@ -197,6 +197,19 @@ def test_a_step_right_after_another_waits_for_at_most_half_a_solve(distance_s, m
     assert find_max_delay_s(world, step_times_us) < LAG_US / 1e6 + frame_delay_s + solve_duration_s + max_wait_s + 0.03
 
 
+def test_a_step_cancels_a_periodic_attempt_that_would_delay_it():
+    def configure_world(world):
+        set_watermark(world, lambda clock_us: clock_us - LAG_US)
+        world.frame_delay_s = 0.02
+        world.get_delay_s = lambda as_of_us: world.generator.uniform(0.2, 0.25)
+
+    with structlog.testing.capture_logs() as events:
+        world, delay_s = simulate_steps(configure_world, 40, (1.0, 1.3))
+    assert delay_s < LAG_US / 1e6 + 0.02 + 0.28 + 0.04
+    assert get_max_gap_s(world, 2) < 0.62
+    assert not [event for event in events if event["event"] in ("attempt_failed", "worker_quarantined")]
+
+
 def test_attempts_do_not_overlap_while_steps_never_cease():
     async def run_scenario(world):
         world.frame_delay_s, world.solve_duration_s = 0.05, dict.fromkeys(WORKERS, 0.1)

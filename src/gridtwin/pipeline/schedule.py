@@ -61,6 +61,7 @@ class AttemptPlan(NamedTuple):
     is_urgent: bool
     late_shards: tuple[int, ...]
     is_paced: bool
+    cancels_previous: bool
 
 
 class _Watermark(NamedTuple):
@@ -182,8 +183,8 @@ class AttemptSchedule:
         if is_new_step:
             self._step_started_at_s = now_s
         lead_us = max(as_of_us - expected_us, 0) if as_of_us <= target_us else None
-        is_paced = self.has_search_backlog
-        return AttemptPlan(as_of_us, lead_us, is_urgent and not is_paced, late_shards, is_paced)
+        is_paced, cancels_previous = self.has_search_backlog, is_new_step and not follows_step and unsolved_count > 0
+        return AttemptPlan(as_of_us, lead_us, is_urgent and not is_paced, late_shards, is_paced, cancels_previous)
 
     def _get_due_time_s(self, has_due_step: bool, is_new_step: bool) -> float:
         """A due step that is not new has arrived late, or was reported after its attempt had started."""
