@@ -22,7 +22,24 @@ In the simulation, with frames of 40 ms and solves of 80, the slower of two step
 |---|---|
 | Always overlapping | With continuous steps, the wait for frames is the searches' time. The interval would fall by a fifth, and every role's CPU rise by a quarter, on a machine that is full. |
 | A token bucket of idle time | An overlapped attempt's duration includes its queueing, so the bucket never left the pipelined state, in which frames age for a whole solve (on paper) |
-| Cancelling a periodic attempt | A step is known about 90 ms before its frames. An attempt of 120 ms then delays it by 30 at most, and only if it began just before. Crew reports would need a rollback. |
+
+### A step behind a periodic attempt
+
+I first left that case alone: a step is known about 90 ms before its frames, so an attempt of 120 ms delays it by 30 at most. The full storm refuted the premise.
+With the changes of sections 1 to 4 it had **p50 351 and p99 826 ms** (`5ae1694f`, seed 9302; before them 328 and 626 with seed 9301; one run each, with other changes between them).
+The machine's 32 threads are 16 cores, so it is full, and an attempt takes about 200 ms. The previous solve ended 144 ms after the median step, and 293 to 543 ms after five of the six slowest.
+The longest disk write in those six took 26 ms, and none was paced.
+
+A step's attempt now cancels an unsolved one that shows no step. Each worker decides when the step's first frames arrive, so nothing has to be predicted, and an attempt that would end in time is published.
+The sequencer drops the attempt at the first such failure. The estimator already tolerated a cancellation, and for a crew report it equals a version without a verdict.
+In replays of a tenth and of `field_small` with a quarter of the attempts dropped or cancelled at random points, no promise was violated, and no more steps of the tenth missed their first version.
+The price is a longer gap before that step's version, up to about 0.4 s, after which a client also asks a second API node. This has not run at full size.
+
+### Continuous steps
+
+The log nodes need tens of milliseconds for an attempt's frames, most of it for readings that they have long had. Under continuous steps the as-of time therefore leads the watermarks by half of
+the previous frames' time, at most 40 ms. In two pairs of a tenth with Poisson steps, as-of times were 21 and 28 ms newer when the request arrived, and the frames took no longer (53 and 38 ms, for 60 and 61).
+The machine's load differed too much between the runs to compare their freshness.
 
 ## 2. Steps that were none
 
@@ -68,8 +85,17 @@ That is 0.1 cores more in the storm. Under continuous steps requests hardly wait
 
 Pushing frames was not built. For a step, the request already waits at the replica, so a push would save no hop.
 
-## 5. Small things on a step's path
+## 5. The API nodes
 
+In the full storm, 27 ms passed from the commit's notification to a node's last write. A trace showed 16 ms of CPU, three times that of the microbenchmark, whose caches are warm.
+A pushed part now carries its manifest entry, so its records and update entries are built before the commit. A whole-grid subscriber gets one block for each part without a copy, and the others
+skip the checks for keyframes, silence and staleness unless something has changed. With 100 areas and 45 clients on a node, publishing took 2.5 ms of CPU instead of 3.7.
+The rest of the wall time is a wait for a core: on one machine, the first woken client process displaces the node.
+
+## 6. Small things on a step's path
+
+- Group commits were expedited for 25 ms from the time when the last flush is due, which then came 53 ms late in the full storm. They now start 8 ms earlier, and continue while the request waits. The gain was not measured;
+  the report's section `parts` divides that time among the gateway, the log and the replica.
 - Keyframes double a worker's encoding and its bytes, and one version in eight has some. They now wait up to 8 attempts for one that is not urgent.
 - A part goes to the API nodes after the attempt's result has left, and is serialized once for all.
 - Blocks of one-byte varints are converted by vector instructions: an area's encoding went from 65 to 54 µs, and its decoding from 66 to 54, with the same bytes.
@@ -87,3 +113,6 @@ A part that equals its predecessor is not stored again, until the next keyframe.
 | Not decoding on standbys until they are needed | A third of the batches have a breaker's reading, which must be kept for 35 s; and a takeover would decode 5 s, in 0.3 s |
 | Checking counted writes after the notification, instead of beside the manifest's write | It spares a quarter of the commits up to 5 ms, but a leader would announce one version on a store that has lost an answer; a test forbids that |
 | Sending the swap to two etcd members at once, so that one's refusal confirms the other | On paper: 2 of the commit's 23 hops, but the second proposal often needs a second sync |
+| Workers that poll for 10 ms at a barrier instead of sleeping (`experiments/spinning_workers.patch`) | Three workers on 4 cores: a step's solve took 75 and 45 ms, for 59 and 37. It may differ with spare cores. |
+| Frames from entries that are not yet durable, with the commit waiting for their cut | Not built. It would hide a disk stall behind the solve, but no slow step of the full storm had one. |
+| zstd at level -1 for deltas | 27 µs an area for 43, but 13% more bytes |
