@@ -43,8 +43,9 @@ Thousandths of a core in `quarter_storm.toml`, from `perf` and py-spy:
 | Scanner, with a query each second | 440 | 320 | Queries 170, summaries 100, the breaker index 30 |
 | Sum | 1,830 | 1,520 | |
 
-**The full storm has not shown this gain.** With the page cache, format 4 and the port's change, its log nodes took 8.5 and 7.9 cores, against 8.4 before, in single runs. Those runs
-also had contingency analysis on the idle hyperthreads, which raises every other thread's CPU time, and a rebuilt frame service, as has the second run above.
+**The full storm has not shown this gain.** Its log nodes took 8.4 cores before, and 8.5 in two single runs after; a normal day went from 4.5 to 4.4. The cause is not known. Those runs also
+had a rebuilt frame service, as has the second run above, and contingency analysis on the idle hyperthreads, which raises every other thread's CPU time. On a saturated machine the gateways
+also spread over all three replicas, which triples the entries. A table by process of a full storm (`benchmarks/live_path/profile_nodes.py`) would tell these apart.
 
 I had expected the entries' Python to be the largest item, as it was with three writers. It is **decoding**: three tables,
 step detection, summaries, the breaker index and the queries each parsed every run of every batch.
