@@ -92,3 +92,5 @@ The solver is a child process. A thread at idle priority would hold the GIL whil
 From files, the 53,904 outages of the 38,000-bus grid took 151 CPU seconds, and 54 s with four processes on such cores.
 
 At first the child kept two prepared runs, so that a requested one could alternate with the continuous one. On the node-breaker grid of 368,000 buses it then held 1.8 GiB. It now keeps one, in 1.0 GiB, and a requested run interrupts the other.
+
+The effect of the default budget on the storm's freshness and on what-ifs has not been measured in alternating runs.

@@ -61,6 +61,8 @@ The figures are for 48 of the benchmark's jobs on 16 versions of a replayed stor
 | All variants | 3.8 | 1.5 / 11.9 / 16.3 |
 | None above 26 steps, and each stopped after 39 | 2.0 | 1.3 / 4.5 / 7.7 |
 
+One full storm afterwards (seed 9302, quiet machine, with continuous N-1) answered every job, with a p95 of 4.8 s on 1.25 cores. The same seed had left over 5% unanswered, on 1.7 cores.
+
 Ten of the 48 have no range, and one has a stopped variant. Each says so, and `all_variants` gives the earlier answer. The bound counts buses times steps, not time, so a result
 stays a function of its request, and no grid of up to 5,000 buses is affected. The three jobs above 3 s are blackouts of 52 to 264 GW, with 88 to 179 steps.
 
