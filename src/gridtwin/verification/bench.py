@@ -59,6 +59,8 @@ SEGMENT_DURATION_S = 60.0
 START_DELAY_S = 1.0
 CONNECT_TIME_S = 0.008
 """The time that a process needs to connect one gateway with TLS."""
+STANDBY_TIME_S = 0.045
+"""The same for its TLS standby connection, which is paced. Real gateways have had theirs since long before a storm."""
 FIRST_VERSION_TIMEOUT_S = 120.0
 CHECK_TIMEOUT_S = 1800.0
 LOG_TAIL_LENGTH = 3000
@@ -222,7 +224,8 @@ class Benchmark:
             while PROMPT not in (self.output_directory / f"{name}.log").read_text(errors="replace"):
                 self._wait_until(get_system_time_us() + 50_000)
         scenario = self._scenario
-        connect_s = CONNECT_TIME_S * scenario.grid.gateway_count / min(scenario.traffic.process_count, get_core_count())
+        gateway_s = CONNECT_TIME_S + STANDBY_TIME_S * scenario.cluster.tls
+        connect_s = gateway_s * scenario.grid.gateway_count / min(scenario.traffic.process_count, get_core_count())
         run = Run(scenario, self._seed, math.ceil(time.time() + START_DELAY_S + connect_s) * 1_000_000)
         for process in self._processes.values():
             assert process.stdin is not None
