@@ -136,3 +136,5 @@ A tenth of the storm on 4 cores, with the servers confined for 15 s, and the rea
 - **The pacing and the false steps** are in [the tail of steps](tail-of-steps.md).
 - **A longer lag was rejected.** Following gateways that are 3 s late would turn the missing evidence into a delay. But a gateway that flushes every 2 s would then look punctual,
   and its bus could show as energized for over 5 s. Readings that the log has not stored for 1.5 s are absent, and the version says so.
+
+With these changes, `storm_core_limit.toml` at full size (`553eb282`, one run on a quiet machine) lacked at most **0.09% of a version's values, and recovered in 7 s**, with no violation. Its p99 was 2.0 s.

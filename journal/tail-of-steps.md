@@ -14,7 +14,8 @@ Groups come twice a second at random, so a quarter follow another within 150 ms.
 that solve, and then for its own frames. Even a step 5 ms behind another got an attempt of its own. In the first trace of a tenth, three of the six slowest groups were such cases.
 
 - **Merging.** An attempt takes the time of the last known step within 40 ms of its first. That costs the first step at most half a solve, and saves the second at least as much.
-- **Overlap.** Two steps in a row may start while the previous attempt is unsolved. A third waits, until a step has found the workers idle again.
+- **Overlap.** Five steps in a row, or two while searches are behind, may start while the previous attempt is unsolved. Further ones wait, until a step has found the workers idle again.
+  The limit was two at first; three of the six slowest steps of the full storm at `553eb282` then started only at the end of the previous solve.
 
 In the simulation, with frames of 40 ms and solves of 80, the slower of two steps now waits at most 5, 30, 40 and 0 ms for distances of 5, 30, 60 and 120 ms.
 
@@ -94,11 +95,23 @@ The rest of the wall time is a wait for a core: on one machine, the first woken 
 
 ## 6. Small things on a step's path
 
-- Group commits were expedited for 25 ms from the time when the last flush is due, which then came 53 ms late in the full storm. They now start 8 ms earlier, and continue while the request waits. The gain was not measured;
-  the report's section `parts` divides that time among the gateway, the log and the replica.
+- Group commits were expedited for 25 ms from the time when the last flush is due, which then came 53 ms late in the full storm. They now start 8 ms earlier, and continue while the request waits. That flush was then visible after 37 ms.
 - Keyframes double a worker's encoding and its bytes, and one version in eight has some. They now wait up to 8 attempts for one that is not urgent.
 - A part goes to the API nodes after the attempt's result has left, and is serialized once for all.
 - Blocks of one-byte varints are converted by vector instructions: an area's encoding went from 65 to 54 µs, and its decoding from 66 to 54, with the same bytes.
+
+## The full storm
+
+One run each on a quiet machine. Other work changed the estimator, the log and the what-ifs between them. Times are the medians of the versions that show a step, for the last node, in ms.
+
+| Commit, seed | p50 / p99 | Last flush to first frames | To loaded | Solve and labels | Encoding and store | Commit | To the API's last write | To the last client |
+|---|---|---|---|---|---|---|---|---|
+| `b4676988`, 9301: none of this | 328 / 626 | 53 | 61 | 97 | 29 | 19 | 30 | 26 |
+| `5ae1694f`, 9302: sections 1 to 4 | 351 / 826 | 53 | 68 | 95 | 34 | 24 | 24 | 23 |
+| `553eb282`, 9302: also 5 and 6 | 264 / 544 | 38 | 41 | 69 | 16 | 19 | 12 | 34 |
+
+The cancellation, the lead and the limit of five came after the last row. **The target of 250 ms is missed.** The last flush leaves its gateway on time, and reaches the followers 26 ms later (60 at p90):
+the shard's writer is now the longest single wait. A step behind other steps still waits for their solves, so the tail also follows the estimator's time.
 
 ## Without readings
 

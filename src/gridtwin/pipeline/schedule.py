@@ -34,9 +34,11 @@ FOLLOW_UP_PAUSE_S = 0.04
 """After the solve of a step's attempt, in which its version is stored, committed and delivered without competition."""
 MERGE_WINDOW_US = 40_000
 """An attempt waits for a known step that follows its own within this time, which is about half of a solve."""
-MAX_EARLY_START_COUNT = 2
+MAX_EARLY_START_COUNT = 5
+MAX_PACED_EARLY_START_COUNT = 2
 """So many steps in a row start an attempt before the previous one has been solved and its pause has ended. Under
-continuous steps that would only cost CPU, and leave the searches no time."""
+continuous steps that would only cost CPU, and leave the searches no time.
+The second limit holds while they are behind."""
 MAX_UNSOLVED_COUNT = 2
 LOOKAHEAD_SHARE = 0.5
 MAX_LOOKAHEAD_US = 40_000
@@ -157,7 +159,8 @@ class AttemptSchedule:
         is_new_step = max(due_steps_us, default=0) > previous_as_of_us
         follows_step = self._step_started_at_s == self._started_at_s
         is_early = now_s < self._get_due_time_s(bool(due_steps_us), is_new_step)
-        is_urgent = is_new_step and (not follows_step or self._early_start_count < MAX_EARLY_START_COUNT)
+        max_early_count = MAX_PACED_EARLY_START_COUNT if self.has_search_backlog else MAX_EARLY_START_COUNT
+        is_urgent = is_new_step and (not follows_step or self._early_start_count < max_early_count)
         if is_early and not (is_due or (is_urgent and unsolved_count < MAX_UNSOLVED_COUNT)):
             self._has_waiting_step |= is_new_step
             return None

@@ -281,7 +281,8 @@ def apply_pending(
             selected_count += 1
             batch["applied_until_us"] = as_of_us
         if not is_passed:
-            pending[kept_count] = pending[index]
+            if kept_count != index:  # A request removes only recent batches, and those of standby areas stay in place.
+                pending[kept_count] = pending[index]
             kept_count += 1
     for index in range(selected_count):
         batch = selected[min(index + _PREFETCH_BATCH_COUNT, selected_count - 1)]
