@@ -34,7 +34,7 @@ confirmed before any search had read it. Searches wait 0.7 s at the median and 1
 |---|---|
 | A step among deadbands requests a search, as one among slow scans did | Instance 720057 (E2) |
 | An area extends its region when a neighbour's larger region blames one of its branches | `capacitor_bypass` 420005 (E7) |
-| A gateway is not listed while a rival within a cost of 4 spares it | H9 |
+| During a change, a gateway is not listed while a rival within a cost of 4 spares it | H9 |
 | A scan's small step dates from the scan before it, so that a drift from before a freeze does not clear the gateway | 2201: branch 14919 |
 
 ## Coverage

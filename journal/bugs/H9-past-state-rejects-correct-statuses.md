@@ -40,7 +40,7 @@ The case failed again, live too. In process, 1 of 300 random scan phases showed 
 discarded but is not listed (`explanations/newer_readings.py`). Of 60 scan phases, 2 list a correct sensor, where 15 did.
 Their versions have 63 false values in all, for 56; other changes of the estimator lay between the two runs.
 
-Those two blamed a whole gateway, which is now listed only if no rival within a cost of 4 spares it. The brief false values remain.
+Those two blamed a whole gateway, which during a change is now listed only if no rival within a cost of 4 spares it. The brief false values remain.
 
 **Test.** `tests/estimation/test_staggered_scans.py`.
 

@@ -383,7 +383,8 @@ def _divide_variances(
             is_old &= subject not in (*hypotheses.signatures.marked_gateways, *hypotheses.signatures.failed_gateways)
             is_blamed = any(item.kind in GATEWAY_KINDS and item.subject == subject for item in search.best)
             is_likeliest = all(hypothesis in item for item in plausible if search.costs[item] < minor_limit)
-            is_blamed &= is_likeliest or kind != Kind.FAILED_GATEWAY or hypotheses.has_failure_signature(subject)
+            if kind == Kind.FAILED_GATEWAY and any(item.kind == Kind.CHANGE for item in shared):
+                is_blamed &= is_likeliest or hypotheses.has_failure_signature(subject)
             is_faulty = kind != Kind.NOISY_GATEWAY and is_blamed and not is_old
             is_old = is_old and not hypotheses.has_reported_since_change(subject)  # Its next flush is no better.
         else:
