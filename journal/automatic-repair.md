@@ -130,6 +130,24 @@ Only `readd_host` was repeated, with the fixes, 66 gateways and little other wor
 - A repair uses up its spare. Only a returning or an added host supplies another.
 - `cluster status` and `cluster targets` read the directory's file, so in a host's old export they lack added nodes.
 
+## A worker's share is missing when areas move
+
+A full-size run of `faults.toml` with TLS had no version with full coverage for 17 s after a worker was killed, and one lacked 12% of its values, a worker's share. Its logs were not kept. With 12,000 buses, four workers and
+four saturated cores, the first version after a takeover lacked all areas that had moved, and so did that after the killed worker's return. Frames had arrived. The workers had waited the fixed 150 ms for the areas'
+checkpoints: a TLS handshake, the part, and then its keyframe. Now the connections are kept open, the two reads overlap, and the wait is three times that for the frames, as one shard's is for the others'.
+
+| One run each | Versions that lacked a moved share | Longest gap |
+|---|---|---|
+| Before | 2 | 3.7 s, partly from a shard without frames |
+| After | 0 | 1.8 s, with attempts of 0.4 s or more |
+
+That explains one version with 12% missing, **not 17 s.** Neither run, nor one with 5,000 buses (0.64 s), had a lasting loss. The worker now logs `checkpoints_late`; the next full-size run should keep its record.
+
+## A slow etcd at the start
+
+With 27 nodes, eight busy processes on four cores and etcd at niceness 5, the first version came 77 s after the start and about 30 s after etcd's, with gaps of up to 4 s; nothing stalled for good. The members held 780 descriptors:
+every client had opened about its eight connections to each. A longer hedge delay after a slow operation should prevent that. It was written but not kept, because at a lower priority the trial only starved etcd's start, and showed nothing.
+
 ## A second user of scheduled backups
 
 `backup --interval-s 2` ran for 80 s beside [a move of areas](shard-map.md), from before the cluster's start. It retried by itself through the start and the loss of two replicas, ended with status 0 on SIGTERM, survived a second schedule on its location,
