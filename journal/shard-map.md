@@ -70,13 +70,13 @@ A greedy search moves load from the fullest shard to the emptiest. It prefers al
 
 ## Results
 
-All runs have TLS, and shared a machine with other work, whose load average was 35 to 105 on 32 cores; the cluster had four of them.
+All runs have TLS. The first had a quiet machine of 32 vCPUs. The others shared it with other work, at a load average of 35 to 105, and had four cores. `growth.toml`, at full size, has not been run.
 
 | Run | Result |
 |---|---|
-| `growth_small.toml` reduced to 600 buses and 30,000 readings/s: 2 to 3 shards and workers, five kills of the command, each with two replicas | No violation, 4.7 million readings read back, and a longest gap of 0.85 s. The host's removal ended after the traffic. |
-| The same with 1,500 buses, 400 gateways and 600,000 readings/s: 1 to 2 shards, no kills | No violation, 49 million readings, 0.67 s. The move took 29 s. |
-| `growth_small.toml` itself | It overloads four cores before it grows |
+| `growth_small.toml`: 2,000 buses and 200,000 readings/s; from 8 to 12 workers and from 4 to 6 shards, five kills of the command with two replicas each, and a host's removal | No violation, and a longest gap of 370 ms |
+| The same reduced to 600 buses and 30,000 readings/s: 2 to 3 shards and workers, five kills of the command, each with two replicas | No violation, 4.7 million readings read back, and a longest gap of 0.85 s. The host's removal ended after the traffic. |
+| With 1,500 buses, 400 gateways and 600,000 readings/s: 1 to 2 shards, no kills | No violation, 49 million readings, 0.67 s. The move took 29 s. |
 | Backups every 2 s across an added shard, an interrupted move, its cancellation while the target was down, and a whole move | The newest snapshot, and one from the middle of the move, were restored with the same answers. The restored move was then finished. |
 
 ## What remains
