@@ -15,7 +15,7 @@ confirmed before any search had read it. Searches wait 0.7 s at the median and 1
 | That bound uses the readings' undiscounted weights, because a discount ends with the next report | 7: branch 10125 | None |
 | A blamed sensor stays discarded until the next search. The shorter discard of an obsolete one is deleted. | 7: branch 13613; 13: branch 12249 | None |
 | A change is unconfirmed while a search is pending | Instance 460593 (E1, S35) | `test_lasting_faults.py` |
-| Reversed or swapped readings do not confirm each other against a discarded one | 7: branch 726 | `test_lasting_faults.py` |
+| Reversed or swapped readings do not confirm each other against a discarded one, if their errors could cause its residual. Without that condition, instance 461165 kept three correct sensors rejected. | 7: branch 726 | `test_lasting_faults.py` |
 
 ## Positions
 
@@ -62,6 +62,11 @@ These are single replays. A wrong answer is one value or breaker end beyond its 
 | 14 | No | | 0 | | 93.1 |
 | 15 | No | | 14, all of one trip, for up to 4.1 s | | 92.8 |
 
+One run of seed 2201 on a cluster, before the dating of scans, had a coverage of 93.7% for 93.4%, and 12 violations for 18. Those that its report lists are cb-14006, for 5.9 s.
+
+The 2,000 held-out instances from seed 460000 have a mean coverage of 97.4% for 97.1%. Of the eight that were wrong, 460593 and 461062 hold; 460222, 460362, 461086, 461214 and 461578
+are undecidable by their twins, and 460680 remains. Several of the first 304 were used in development.
+
 `field_storm` with seed 2201, at 2 million readings per second, has a coverage of 97.7%, one wrong position, and one false value for 2.2 s, while searches wait 2 to 3 s.
 80 new instances with a frozen gateway, from seed 721000, have the same three failures before and after, and a coverage of 96.1%.
 
@@ -72,4 +77,5 @@ These are single replays. A wrong answer is one value or breaker end beyond its 
   It counts these trips because other faults are near, and a twin may have no other fault.
 - **Instance 460680.** The checker exempts its wrong position, but not the voltage that is inferred through it. An unrelated load that the model lacks rules out a twin.
 - **Instance 720053.** Its breaker is wrong for 6.3 s. Its best twin misses one reading by 3.01 sigma, just beyond the limit of 3.
+- **Slow flushes on a meshed grid.** In instance 460330, whose telemetry is correct, dozens of breakers are unknown for seconds, and the coverage is 66%, as before these changes. The cause was not traced.
 - **Late searches.** A search takes 63 solves on average, and no kind of hypothesis dominates them.

@@ -12,6 +12,7 @@ from tests.estimation.timeline import (
     import_tables,
     list_flow_sensors,
 )
+from tests.support.instances import replay_seed
 
 LINE = (0.008, 0.045, 0)
 
@@ -61,3 +62,8 @@ def test_the_isolated_step_of_one_sensor_disputes_no_gateway(area_count):
     state = timeline.advance(5)
     assert (state.breakers["label"] == Label.OBSERVED).all()
     assert (state.buses["label"][:, 0] == Label.OBSERVED).all()
+
+
+async def test_an_unrelated_discarded_reading_does_not_keep_a_real_reversal_rejected():
+    result = await replay_seed(461165)
+    assert "rejections" not in result.list_failures()

@@ -17,6 +17,8 @@ from gridtwin.estimation.explanations.search import Search, Steps
 
 MIN_ERROR_RATIO = 0.9
 """The error of a reading that is ten times too large, relative to that reading. A reversal's is 2."""
+MAX_ERROR_RATIO = 2.5
+"""The largest such error, that of a reversal, with a margin for noise and losses."""
 
 
 class Transformations(NamedTuple):
@@ -57,13 +59,18 @@ def check_transformations(search: Search, explanation: Explanation) -> Steps[Tra
 
 
 def _measure_discarded_error(search: Search, analysis: Analysis, is_transformed: BoolArray, rows: Int64Array) -> float:
-    """Return the largest residual of the discarded power readings beside `rows` that have not stepped."""
+    """Return the largest residual of the discarded power readings beside `rows` that have not stepped.
+
+    A residual that exceeds the possible errors of all `rows` has another cause, and is ignored.
+    """
     region, hypotheses, stop = search.scorer.region, search.hypotheses, len(is_transformed)
     is_near = region.hop_counts[region.element_bus[rows // 2]].min(axis=0)[region.element_bus] <= 1
     is_near[: region.bus_count] = False
     is_discarded = np.isinf(analysis.assumptions.added_variances[:stop]) & hypotheses.has_reading & ~is_transformed
     is_discarded &= is_near[:, None] & (hypotheses.evidence.readings["step_size"] == 0)
-    return float(np.abs(analysis.residuals[:stop][is_discarded]).max(initial=0.0))
+    residuals = np.abs(analysis.residuals[:stop][is_discarded])
+    limit = MAX_ERROR_RATIO * np.abs(search.scorer.measured.flat[rows]).sum()
+    return float(residuals[residuals < limit].max(initial=0.0))
 
 
 def _fits_reversal(search: Search, explanation: Explanation, rows: Int64Array, fit: Fit) -> Steps[bool]:
