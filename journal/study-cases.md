@@ -11,4 +11,6 @@ A what-if already needs a complete case, with generators, limits and an assumpti
 
 Closed switches merge their nodes, because a planning tool's solver needs no zero impedances. A node-breaker export is not built.
 
+From 368,000 nodes, MATPOWER takes 4.0 s of CPU time (11 MB), RAW 2.7 s (13 MB) and XIIDM 11.3 s (49 MB), in one run on a busy machine.
+
 A branch has a normal and an emergency rating. MATPOWER's `RATE_B` or `RATE_C`, and the temporary limits of CGMES and XIIDM, give the latter. pypowsybl drops `RATEB` of a RAW file, so such a model has only normal ratings.

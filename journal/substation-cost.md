@@ -44,7 +44,10 @@ The storm on 2,400 buses, with one worker, on three cores that other work shared
 
 Both node-breaker runs were starved of CPU for seconds, so their freshness says nothing, and their coverage little. With what-ifs and past states, those took about 10 s, against 5 and 7 s.
 
-No single cause remains. Of the worker's samples, the expansion has 8%, the encoding 8%, rebuilds 9% and the reduction of frames 2%. Searches have 28%, and each rebuild restarts them.
+On 900 buses, with enough CPU, there was no violation. Coverage was 0.992, median freshness 126 ms, what-ifs took 2.9 s and past states 2.8 s. Two steps appeared only after 1.4 and 2.0 s, probably
+while a group waited for its expansion, so p99 freshness missed its target. So did the error ratio, at 8.7 with a median of 1.3; its cause is not known. The storm has not run at full size since these changes.
+
+No single cause of the CPU time remains. Of the worker's samples, the expansion has 8%, the encoding 8%, rebuilds 9% and the reduction of frames 2%. Searches have 28%, and each rebuild restarts them.
 
 ## Import
 

@@ -36,7 +36,7 @@ Seed 2 has a line of 0.6 MW with both ends' statuses stuck; the nodes of its dea
 Seed 3 has a gateway that freezes with noise (E2, up to 3.1 s), and a rebuild after which the new estimator needs 1.1 s to find a load that the model lacks again, as after any failover.
 A replay of the storm on 7,600 buses had no violation.
 
-Good sensors that were flagged, in a replay on 900 buses: 6.5e-5, against 1.3e-4 on the bus-branch grid and a target of 1e-3.
+Good sensors that were flagged, in a replay on 900 buses: 6.5e-5, against 1.3e-4 on the bus-branch grid and a target of 1e-3. A cluster on 900 buses, which had missed that target, had 8.3e-5.
 
 ## Crew reports that last until withdrawn
 
