@@ -121,6 +121,8 @@ and a dead bus was shown energized for 6.0 s. [The trace](late-gateways.md#six-v
 
 ## What remains
 
+Items 1, 3 and 4 were taken up in [the tail of steps](tail-of-steps.md).
+
 1. **Independent steps** pay for an interval, and the pacing for searches makes that 220 ms: in the slowest 1% above, the wait for an as-of time was 133 ms. The pacing now ends with the backlog, but is not graded.
 2. **A disk stall delays a step four times:** in its flush, its part, the swap and the manifest. Frames could be built from entries that are not yet durable, if the commit waited for their cut.
    The table cannot forget an entry, so a lost one would need a rebuild.
