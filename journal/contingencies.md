@@ -94,3 +94,22 @@ From files, the 53,904 outages of the 38,000-bus grid took 151 CPU seconds, and 
 At first the child kept two prepared runs, so that a requested one could alternate with the continuous one. On the node-breaker grid of 368,000 buses it then held 1.8 GiB. It now keeps one, in 1.0 GiB, and a requested run interrupts the other.
 
 The effect of the default budget on the storm's freshness and on what-ifs has not been measured in alternating runs.
+
+## Independent test
+
+On a cluster of 1,500 buses with two what-if nodes, runs finished with either node paused, repeated identically after both were killed, and finished across a model change. Bad requests got clear errors, and the
+client of release 0.4.0 read the alarm list. On 12,000 buses, cascades of 97 to 110 steps had no range and said so, and `all_variants` gave one. These were wrong:
+
+| Case | Result | Now |
+|---|---|---|
+| An island without a known voltage; 15 of 16 gateways offline | `secure` on the model's schedule; no warning, and 100 alarms confirmed | Buses without a known voltage are unchecked |
+| A blackout | "All 0 outages were secure" | `cannot_answer` |
+| A published violation that the base case lacks | `secure` | `insecure` |
+| Switching or a model change after the run | No warning for 15 minutes; alarms kept the old model's branch IDs until the next run | The what-if's warnings; stale after a model change, and alarms take the new IDs |
+| One node's child is killed repeatedly | A run lacked 256 outages beside a healthy node | A peer's progress resets the failure count |
+| A node fails to prepare a run that a peer continues | It held more shares than its summary had, and raised `ZeroDivisionError` | A result replaces a failure |
+| An outage loses its solution, or exceeds 20 violations | Its alarms ended | They are unknown |
+| 100 low alarms are active | An outage without a solution raised none | The limit is per priority |
+| An unknown tap or unit status beside an outage | Not flagged | Flagged |
+
+Only the outage that first raised an alarm keeps it unknown. Any truncated row could hide any element, but that rule would end no alarm on a large grid.

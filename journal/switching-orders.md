@@ -13,4 +13,6 @@ An order is now a what-if job whose steps each run the first step of a cascade o
 
 The angle across a line's breaker is taken at the line's open end, not at the far bus, so it includes the charging current's rise and a transformer's shift.
 
+An independent test set case9's three units to 750 MW for 315 MW of load, and the steps that caused the surplus passed, because balancing curtailed it silently. Curtailment now counts as lost generation.
+
 Not tested: real utilities' orders, and layouts other than the simulator's double busbar. Two unknown positions that matter only in opposite directions are not found.

@@ -2,19 +2,25 @@
 
 import json
 import re
+import subprocess
+import sys
 import urllib.request
+from dataclasses import replace
 
 import pytest
 from playwright.sync_api import expect
 
 from gridtwin.cluster.initialization import get_profile_path
 from gridtwin.errors import NotFoundError, PermissionDeniedError
+from gridtwin.model.storage import save_system
 from gridtwin.protocol.contingencies import OutageId
 from gridtwin.runtime.profile import load_profile
 from tests.console.cluster import run_cluster
 from tests.console.field import TRIGGER_NAME, WEAK_NAME, find_branch
 from tests.console.pages import get_alarm, get_section, get_status, open_tab
 from tests.polling import TIMEOUT_S, wait_until
+
+OLD_USER_AGENT = "Python/3.11 aiohttp/3.13.2"
 
 
 @pytest.fixture(scope="module")
@@ -25,6 +31,14 @@ def supervisor(system, tmp_path_factory):
 
 def get_branch_id(system, name):
     return int(system.grid.branches.id[find_branch(system, name)])
+
+
+def fetch_alarm_kinds(supervisor, path, user_agent):
+    profile = load_profile(get_profile_path(supervisor.config_path, "viewer"))
+    headers = {"Authorization": f"Bearer {profile.credential}", "User-Agent": user_agent}
+    request = urllib.request.Request(profile.get_url(profile.addresses[0]) + path, headers=headers)
+    with urllib.request.urlopen(request, timeout=TIMEOUT_S) as response:
+        return {alarm["kind"] for alarm in json.load(response)["alarms"]}
 
 
 def test_the_list_names_its_version_and_a_row_opens_as_a_what_if(page):
@@ -43,11 +57,7 @@ def test_a_violation_raises_an_alarm_that_a_client_of_release_0_4_is_not_sent(pa
     open_tab(page, "Alarms")
     expect(get_alarm(page, WEAK_NAME)).to_contain_text(re.compile(r"N-1.*If .* is lost"))
     assert ("contingency", WEAK_NAME) in [(alarm.kind, alarm.name) for alarm in call("list_alarms").alarms]
-    profile = load_profile(get_profile_path(supervisor.config_path, "viewer"))
-    headers = {"Authorization": f"Bearer {profile.credential}", "User-Agent": "Python/3.11 aiohttp/3.13.2"}
-    request = urllib.request.Request(f"{profile.get_url(profile.addresses[0])}/v1/alarms", headers=headers)
-    with urllib.request.urlopen(request, timeout=TIMEOUT_S) as response:
-        kinds = {alarm["kind"] for alarm in json.load(response)["alarms"]}
+    kinds = fetch_alarm_kinds(supervisor, "/v1/alarms", OLD_USER_AGENT)
     assert "overload" in kinds
     assert "contingency" not in kinds
 
@@ -77,3 +87,38 @@ def test_runs_continue_without_a_node_and_repeat_identically_after_all_are_lost(
     supervisor.start_node(first)
     assert call("run_contingencies", version=submitted.version).contingencies == expected.contingencies
     supervisor.start_node(second)
+
+
+def test_a_closed_alarm_is_not_in_the_history_of_a_client_of_release_0_4(page, call, supervisor, field):
+    def find_alarm(is_ended):
+        alarms = (item for item in call("list_alarms").alarms if (item.kind, item.name) == ("contingency", WEAK_NAME))
+        return next((alarm for alarm in alarms if bool(alarm.ended_at) == is_ended), None)
+
+    wait_until(lambda: find_alarm(is_ended=False))
+    field.open_branches([find_branch(field.system, WEAK_NAME)])
+    call("acknowledge_alarms", [wait_until(lambda: find_alarm(is_ended=True))])
+    assert "contingency" in fetch_alarm_kinds(supervisor, "/v1/alarms/history", "gridtwin")
+    assert "contingency" not in fetch_alarm_kinds(supervisor, "/v1/alarms/history", OLD_USER_AGENT)
+
+
+def test_a_run_warns_of_later_switching_and_is_stale_after_a_model_change(page, call, supervisor, field, tmp_path):
+    system, grid = field.system, field.system.grid
+    outages = [OutageId("branch", get_branch_id(system, TRIGGER_NAME))]
+
+    def run_with_weak_line():
+        """The cluster may not yet have published the field's reset after the previous test."""
+        run = call("run_contingencies", outages)
+        weak_id = get_branch_id(system, WEAK_NAME)
+        has_overload = any(item.element_id == weak_id for row in run.contingencies for item in row.violations)
+        return has_overload and not run.warnings and run
+
+    run = wait_until(run_with_weak_line)
+    assert not run.is_stale
+    field.open_branches([find_branch(system, WEAK_NAME)])
+    wait_until(lambda: "topology has changed" in " ".join(call("get_contingency_run", run.id).warnings))
+    branches = replace(grid.branches, rating_mva=0.9 * grid.branches.rating_mva)
+    save_system(replace(system, grid=replace(grid, branches=branches)), tmp_path / "model")
+    command = "model", "apply", supervisor.config_path, "--model", tmp_path / "model"
+    subprocess.run([sys.executable, "-m", "gridtwin", *command], check=True, timeout=TIMEOUT_S)
+    wait_until(lambda: call("get_contingency_run", run.id).is_stale)
+    assert "model has changed" in " ".join(call("get_contingency_run", run.id).warnings)

@@ -1,9 +1,11 @@
 """How what-if nodes divide runs and agree on them, and the alarms that a finished run gives."""
 
+import dataclasses
+
 import msgspec
 import pytest
 
-from gridtwin.alarms.contingencies import list_changes_without_run
+from gridtwin.alarms.contingencies import MAX_ACTIVE_COUNT
 from gridtwin.alarms.table import AlarmTable, Change, Checkpoint
 from gridtwin.api.contingency_alarms import describe_conditions
 from gridtwin.errors import UnavailableError
@@ -92,6 +94,29 @@ def test_a_run_without_shares_or_with_a_failed_one_is_not_secure():
     assert "the process exited" in report.warnings[0]
 
 
+def test_a_node_that_could_not_prepare_a_run_continues_it_with_the_shares_of_a_peer():
+    failed, healthy = start_table(10), start_table(10)
+    summary = create_summary(10, 0, cannot_answer="The base case could not be prepared.")
+    failed.add_share(failed.running, 0, summary, [], "the process exited")
+    solve_share(healthy)
+    solve_share(healthy)
+    exchange_shares(failed, healthy)
+    while failed.running:
+        solve_share(failed)
+    report = describe_run(failed.finished)
+    assert (report.cannot_answer, report.outage_count) == (None, SHARE_COUNT * SHARE_SIZE)
+    assert report.verdict == "incomplete"
+
+
+def test_a_solved_share_replaces_the_failure_of_a_peer():
+    failed, healthy = start_table(10), start_table(10)
+    run, summary = healthy.running, create_summary(10, 0, cannot_answer="The base case could not be prepared.")
+    failed.add_share(failed.running, 0, summary, [], "the process exited")
+    exchange_shares(healthy, failed)
+    healthy.add_share(run, 0, create_summary(10, 1), [create_row(1)], None)
+    assert describe_run(healthy.finished).verdict == "secure"
+
+
 def test_the_worst_findings_come_first_and_among_them_the_new_ones():
     table = RunTable()
     for version, findings in ((10, {5: "limit", 900: "lost_load"}), (20, {5: "limit", 900: "limit", 7: "lost_load"})):
@@ -130,11 +155,71 @@ def test_an_alarm_needs_the_deadband_and_ends_only_on_a_run_that_checked_its_ele
 
     assert apply_run(1, 101) == []
     assert apply_run(2, 110) == apply_run(3, 101) == [(weak, "unacknowledged", False)]
-    assert [(item.is_unknown, item.ended_at) for item in list_changes_without_run(alarms.open.values(), None)] == [
-        (True, None)
-    ]
-    assert [item.ended_at for item in list_changes_without_run(alarms.open.values(), "now")] == ["now"]
+    for is_enabled, ended_at in ((True, None), (False, "now")):
+        changes = conditions.list_changes_without_run(alarms.open.values(), "now", is_enabled)
+        assert [(item.is_unknown, item.ended_at) for item in changes] == [(True, ended_at)]
     assert apply_run(4, 90, outage_count=3) == [(weak, "unacknowledged", True)]
     unchecked_bus_ids = [int(small_system.grid.buses.id[branches.from_bus_index[2]])]
     assert apply_run(5, 90, unchecked_bus_ids=unchecked_bus_ids) == [(weak, "unacknowledged", True)]
     assert apply_run(6, 90) == [(weak, "returned", False)]
+
+
+class AlarmedRuns:
+    """Applies runs of one share to an alarm table."""
+
+    def __init__(self, system):
+        self.conditions, self.table = describe_conditions(system), AlarmTable(Checkpoint(revision=0))
+
+    def apply_changes(self, changes):
+        self.table.apply_change(Change(self.table.plan_conditions(changes)))
+        return {alarm.element_id: (alarm.state, alarm.is_unknown) for alarm in self.table.open.values()}
+
+    def apply_rows(self, rows, **fields):
+        table = start_table(1)
+        table.add_share(table.running, 0, create_summary(1, len(rows), **fields), rows, None)
+        return self.apply_changes(self.conditions.list_changes(describe_run(table.finished), self.table.open.values()))
+
+
+def create_overload_row(outage_id, *branch_ids):
+    return create_row(outage_id, "limit", [OutageViolation("overload", key, 120, 100, 80) for key in branch_ids])
+
+
+@pytest.mark.parametrize("end", ["from_bus_index", "to_bus_index"])
+def test_a_run_neither_raises_nor_confirms_an_alarm_at_an_unchecked_bus(small_system, end):
+    runs, branches = AlarmedRuns(small_system), small_system.grid.branches
+    outage, weak = branches.id[:2].tolist()
+    rows, bus_ids = [create_overload_row(outage, weak)], [int(small_system.grid.buses.id[getattr(branches, end)[1]])]
+    assert runs.apply_rows(rows, unchecked_bus_ids=bus_ids) == {}
+    assert runs.apply_rows(rows) == {weak: ("unacknowledged", False)}
+    assert runs.apply_rows(rows, unchecked_bus_ids=bus_ids) == {weak: ("unacknowledged", True)}
+
+
+def test_an_alarm_does_not_end_while_its_outage_has_no_solution_or_unlisted_violations(small_system):
+    runs = AlarmedRuns(small_system)
+    outage, weak, other = small_system.grid.branches.id[:3].tolist()
+    runs.apply_rows([create_overload_row(outage, weak)])
+    row = create_overload_row(outage, other)
+    assert runs.apply_rows([msgspec.structs.replace(row, violation_count=2)])[weak] == ("unacknowledged", True)
+    assert runs.apply_rows([create_row(outage, "no_solution")])[weak] == ("unacknowledged", True)
+    assert runs.apply_rows([row])[weak] == ("returned", False)
+
+
+def test_the_limit_on_violation_alarms_leaves_room_for_an_outage_without_a_solution(small_system):
+    runs = AlarmedRuns(small_system)
+    outage, collapsing, *others = small_system.grid.branches.id.tolist()
+    rows = [create_overload_row(outage, *others)]
+    assert len(runs.apply_rows(rows)) == MAX_ACTIVE_COUNT < len(others)
+    assert collapsing in runs.apply_rows([*rows, create_row(collapsing, "no_solution")])
+
+
+def test_alarms_take_the_ids_of_a_new_model_before_it_has_a_run(small_system):
+    runs, grid = AlarmedRuns(small_system), small_system.grid
+    outage, weak = grid.branches.id[:2].tolist()
+    runs.apply_rows([create_overload_row(outage, weak)])
+    branches = dataclasses.replace(grid.branches, id=grid.branches.id + 1)
+    renumbered = describe_conditions(
+        dataclasses.replace(small_system, grid=dataclasses.replace(grid, branches=branches))
+    )
+    changes = renumbered.list_changes_without_run(runs.table.open.values(), "now", is_enabled=True)
+    assert runs.apply_changes(changes) == {weak + 1: ("unacknowledged", True)}
+    assert renumbered.list_changes_without_run(runs.table.open.values(), "now", is_enabled=True) == []

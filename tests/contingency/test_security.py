@@ -13,12 +13,15 @@ from gridtwin import offline_contingencies
 from gridtwin.cli.main import create_app
 from gridtwin.contingency.security.base_cases import prepare_model, prepare_version
 from gridtwin.errors import InvalidInputError, NotFoundError
+from gridtwin.model.grid import BranchKind
 from gridtwin.model.importers import load_model
-from gridtwin.model.state import create_unknown_state
+from gridtwin.model.settings import create_uniform_taps
+from gridtwin.model.state import Label, SettingKind, create_unknown_state
 from gridtwin.protocol.contingencies import OutageId, create_report
 from gridtwin.simulator.placement import create_sensors
 from gridtwin.simulator.substations import add_substations
 from gridtwin.simulator.synthetic import create_synthetic_grid
+from tests.model.support import create_settings
 from tests.whatif.cases import CASE_DIRECTORY, create_exact_state, create_system, hide_buses, run_actions
 from tests.whatif.networks import create_network
 
@@ -198,6 +201,57 @@ def test_rows_near_unknown_inputs_are_flagged_and_match_their_what_ifs():
     assert run_actions(system, state, [(f"lose_{row.kind}", row.id)]).steps[0].lost_mw == pytest.approx(
         row.lost_load_mw
     )
+
+
+@pytest.fixture
+def secure_system(tmp_path):
+    """Two meshed islands, each with two external grids."""
+    network = create_network(6, (0, 1), (1, 2), (0, 2), (3, 4), (4, 5), (3, 5))
+    for bus in (0, 1, 3, 4):
+        pandapower.create_ext_grid(network, bus, 1.02)
+    pandapower.create_loads(network, [2, 5], [10, 10], 1)
+    grid = load_network(network, tmp_path)
+    system = create_system(replace(grid, buses=replace(grid.buses, min_voltage_pu=np.full(6, 0.9))))
+    assert analyze_all(prepare_version(system, create_exact_state(system), 1, 0)).verdict == "secure"
+    return system
+
+
+@pytest.mark.parametrize("hidden_ids", [[3, 4, 5], [1, 2, 3, 4, 5]])
+def test_buses_without_a_known_voltage_are_unchecked(secure_system, hidden_ids):
+    state = create_exact_state(secure_system)
+    hide_buses(secure_system, state, np.isin(secure_system.grid.buses.id, hidden_ids))
+    report = analyze_all(prepare_version(secure_system, state, 1, 0))
+    assert (report.verdict, sorted(report.unchecked_bus_ids)) == ("incomplete", hidden_ids)
+    assert "no known voltage" in report.warnings[0]
+
+
+def test_a_blackout_is_not_secure(secure_system):
+    state = create_exact_state(secure_system)
+    state.buses["value"], state.branches["value"], state.energized["value"] = 0, 0, 0
+    report = analyze_all(prepare_version(secure_system, state, 1, 0))
+    assert (report.verdict, report.cannot_answer) == ("incomplete", "The version has no voltage.")
+
+
+def test_a_published_violation_that_the_base_case_lacks_is_not_secure(secure_system):
+    state = create_exact_state(secure_system)
+    state.buses["value"][secure_system.grid.buses.id == 2, 0] = 0.89
+    report = analyze_all(prepare_version(secure_system, state, 1, 0))
+    assert ([item.kind for item in report.existing_violations], report.verdict) == (["under_voltage"], "insecure")
+
+
+def test_rows_near_an_unknown_tap_or_unit_status_are_flagged():
+    grid = load_case("case_ACTIVSg200")
+    rows = np.flatnonzero(grid.branches.kind == BranchKind.TRANSFORMER)[:1]
+    taps = create_uniform_taps(grid.branches, rows, lowest=-5, highest=5, initial=0, ratio_step=0.01)
+    system = create_system(replace(grid, taps=taps))
+    branches, generators = system.grid.branches, system.grid.generators
+    tap_row, unit_bus = system.grid.taps.branch_index[0], generators.bus_index[~generators.is_in_service][0]
+    [unit_row] = np.flatnonzero((branches.from_bus_index == unit_bus) | (branches.to_bus_index == unit_bus))
+    settings = create_settings((SettingKind.TAP_POSITION, tap_row, np.nan))
+    settings["label"] = Label.UNKNOWN
+    outages = [OutageId("branch", key) for key in branches.id[[tap_row, unit_row]].tolist()]
+    report = analyze_all(prepare_version(system, replace(create_exact_state(system), settings=settings), 1, 0, outages))
+    assert [row.has_assumed_inputs for row in report.contingencies] == [True, True]
 
 
 def run_command(*arguments):

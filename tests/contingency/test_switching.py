@@ -114,6 +114,14 @@ def test_an_overload_counts_against_its_own_step_and_a_unit_relieves_it():
     assert run_order(system, create_exact_state(system), *steps).verdict == "warning"
 
 
+def test_outputs_that_exceed_the_load_fail_at_the_step_that_curtails_them():
+    system = create_system(load_model(CASE_DIRECTORY / "case9.m")[0])
+    steps = ("set_generator", 1, 100), ("set_generator", 2, 150), ("set_generator", 3, 150)
+    result = run_order(system, create_exact_state(system), *steps)
+    assert list_problems(result) == [[], [], ["lost_generation"]]
+    assert result.steps[2].lost_generation_mw == pytest.approx(400 - 319, abs=3)
+
+
 @pytest.fixture(scope="module")
 def regulated_system():
     grid = load_model(CASE_DIRECTORY / "case14.m")[0]

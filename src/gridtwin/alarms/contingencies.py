@@ -1,16 +1,18 @@
 """Turns a finished N-1 run into alarm conditions: one for each element at risk, however many outages endanger it."""
 
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from gridtwin.alarms.elements import Elements
-from gridtwin.protocol.alarms import EARLIER_KEY_SUFFIX, Condition, Priority
+from gridtwin.alarms.tracker import REMOVED_ELEMENT_ID
+from gridtwin.protocol.alarms import Condition, Priority
 from gridtwin.protocol.contingencies import Contingency, ContingencyRun, OutageViolation
 
 MAX_ACTIVE_COUNT = 100
-"""The N-1 list has the rest. Alarms about what may happen must not bury those about what has happened."""
+"""Of each priority. Alarms about what may happen must not bury those about what has happened."""
 LOADING_DEADBAND_PERCENT = 2.0
 VOLTAGE_DEADBAND_PU = 0.005
 """An alarm is raised this far beyond the limit, and ends within it. A run lists no value within the limit."""
@@ -46,26 +48,52 @@ def _list_risks(run: ContingencyRun, generator_bus_ids: dict[int, int]) -> Itera
                 )
 
 
-def _select_active(listed: Iterable[Condition]) -> dict[str, Condition]:
-    return {
-        item.key: Condition(**{name: getattr(item, name) for name in Condition.__struct_fields__})
-        for item in listed
-        if item.kind == "contingency" and item.ended_at is None and not item.key.endswith(EARLIER_KEY_SUFFIX)
-    }
+def _get_group(row: Contingency) -> str:
+    return f"contingency/{row.kind}/{row.id}"
 
 
-def list_changes_without_run(listed: Iterable[Condition], ended_at: str | None) -> list[Condition]:
-    """Without a current run, the alarms are unknown. With `ended_at`, no run will follow, so they end."""
-    active = _select_active(listed).values()
-    return [replace(item, is_unknown=True, ended_at=ended_at) for item in active if ended_at or not item.is_unknown]
+def _has_unlisted_violations(row: Contingency) -> bool:
+    """Return whether the outage may take an element beyond its limit although the row does not list it."""
+    is_truncated = row.violation_count > len(row.violations)
+    return row.finding == "no_solution" or (
+        is_truncated and _is_beyond_limit(row.violations[-1], row.violations[-1].value)
+    )
+
+
+def _select_conditions(listed: Iterable[Condition]) -> list[Condition]:
+    fields = Condition.__struct_fields__
+    return [
+        Condition(**{name: getattr(item, name) for name in fields}) for item in listed if item.kind == "contingency"
+    ]
 
 
 class ContingencyConditions:
-    """`elements` and `generator_bus_ids` are those of the run's model."""
+    """The arguments are of one model. `branch_bus_ids` has the IDs of both buses, by branch ID."""
 
-    def __init__(self, elements: dict[str, Elements], generator_bus_ids: dict[int, int]) -> None:
-        self._elements, self._generator_bus_ids = elements, generator_bus_ids
+    def __init__(
+        self, elements: dict[str, Elements], generator_bus_ids: dict[int, int], branch_bus_ids: dict[int, list[int]]
+    ) -> None:
+        self._elements, self._generator_bus_ids, self._branch_bus_ids = elements, generator_bus_ids, branch_bus_ids
         self._rows = {kind: {key: row for row, key in enumerate(elements[kind].ids)} for kind in ("bus", "branch")}
+        self._key_rows = {kind: {str(key): row for row, key in enumerate(elements[kind].keys)} for kind in self._rows}
+
+    def list_changes_without_run(self, listed: Iterable[Condition], now: str, is_enabled: bool) -> list[Condition]:
+        """Without a current run, the alarms are unknown, and take this model's IDs. If none will follow, they end."""
+        changes = []
+        for condition in _select_conditions(listed):
+            kind, changed = condition.element_kind, condition
+            elements, row = self._elements[kind], self._key_rows[kind].get(condition.key.split("/")[1])
+            if row is not None:
+                changed = replace(
+                    changed, element_id=elements.ids[row], name=elements.names[row], area=int(elements.areas[row])
+                )
+            elif condition.element_id in self._rows[kind]:
+                changed = replace(changed, element_id=REMOVED_ELEMENT_ID)
+            if condition.ended_at is None:
+                changed = replace(changed, is_unknown=True, ended_at=None if is_enabled and row is not None else now)
+            if changed != condition:
+                changes.append(changed)
+        return changes
 
     def _create_condition(self, risk: _Risk, as_of: str) -> Condition:
         elements, row, outage = (
@@ -85,39 +113,45 @@ class ContingencyConditions:
             element_id=risk.element_id,
             name=elements.names[row],
             area=int(elements.areas[row]),
-            group=f"contingency/{outage.kind}/{outage.id}",
+            group=_get_group(outage),
             cause=f"If {name} is lost: {outage.describe_finding()}",
             started_at=as_of,
         )
 
     def _is_unchecked(self, condition: Condition, unchecked_bus_ids: set[int]) -> bool:
-        elements, row = (
-            self._elements[condition.element_kind],
-            self._rows[condition.element_kind].get(condition.element_id),
-        )
-        assert elements.buses is not None
-        return row is not None and self._elements["bus"].ids[elements.buses[row]] in unchecked_bus_ids
+        element_id = int(condition.element_id)
+        bus_ids = self._branch_bus_ids.get(element_id, []) if condition.element_kind == "branch" else [element_id]
+        return not unchecked_bus_ids.isdisjoint(bus_ids)
 
     def list_changes(self, run: ContingencyRun, listed: Iterable[Condition]) -> list[Condition]:
         """Return the conditions that `run` raises, ends, or can no longer confirm. `listed` are the open alarms."""
         assert run.as_of is not None
-        active = _select_active(listed)
+        active = {item.key: item for item in _select_conditions(listed) if item.ended_at is None}
+        unchecked_bus_ids, changes = set(run.unchecked_bus_ids), []
         found: dict[str, Condition] = {}
         for risk in _list_risks(run, self._generator_bus_ids):
             condition = self._create_condition(risk, run.as_of)
+            if self._is_unchecked(condition, unchecked_bus_ids):
+                continue
             if (earlier := active.get(condition.key)) is not None:
                 found.setdefault(condition.key, replace(condition, started_at=earlier.started_at, group=earlier.group))
             elif risk.is_beyond_deadband and condition.key not in found:
                 found[condition.key] = condition
         has_all_rows = len(run.contingencies) >= run.finding_counts["no_solution"] + run.finding_counts["limit"]
         is_complete = has_all_rows and run.finished_count == run.outage_count and not run.cannot_answer
-        unchecked_bus_ids, changes = set(run.unchecked_bus_ids), []
+        undecided_groups = {_get_group(row) for row in run.contingencies if _has_unlisted_violations(row)}
         for key, condition in active.items():
+            is_undecided = condition.group in undecided_groups and not key.endswith("/no_solution")
             if key in found:
                 changes.append(found.pop(key))
-            elif is_complete and not self._is_unchecked(condition, unchecked_bus_ids):
+            elif is_complete and not is_undecided and not self._is_unchecked(condition, unchecked_bus_ids):
                 changes.append(replace(condition, ended_at=run.as_of, is_unknown=False))
             else:
                 changes.append(replace(condition, is_unknown=True))
-        room = MAX_ACTIVE_COUNT - sum(item.ended_at is None for item in changes)
-        return [item for item in changes if item != active[item.key]] + list(found.values())[: max(room, 0)]
+        active_counts = Counter(item.priority for item in changes if item.ended_at is None)
+        changes = [item for item in changes if item != active[item.key]]
+        for condition in found.values():
+            active_counts[condition.priority] += 1
+            if active_counts[condition.priority] <= MAX_ACTIVE_COUNT:
+                changes.append(condition)
+        return changes

@@ -6,10 +6,12 @@ from typing import TYPE_CHECKING
 import structlog
 from aiohttp import hdrs, web
 
-from gridtwin.alarms.contingencies import ContingencyConditions, list_changes_without_run
+from gridtwin.alarms.contingencies import ContingencyConditions
 from gridtwin.alarms.elements import describe_elements
 from gridtwin.api.reports import describe_model
 from gridtwin.errors import GridtwinError, UnavailableError
+from gridtwin.log.head.manifest import Manifest
+from gridtwin.model.grid import get_end_buses
 from gridtwin.model.system import System
 from gridtwin.model.times import format_time
 from gridtwin.protocol.alarms import Alarm
@@ -34,7 +36,9 @@ def select_readable_alarms(request: web.Request, alarms: list[Alarm]) -> list[Al
 def describe_conditions(system: System) -> ContingencyConditions:
     generators, bus_ids = system.grid.generators, system.grid.buses.id
     generator_bus_ids = dict(zip(generators.id.tolist(), bus_ids[generators.bus_index].tolist(), strict=True))
-    return ContingencyConditions(describe_elements(system, describe_model(system)), generator_bus_ids)
+    end_ids = bus_ids[get_end_buses(system.grid)].tolist()
+    branch_bus_ids = dict(zip(system.grid.branches.id.tolist(), end_ids, strict=True))
+    return ContingencyConditions(describe_elements(system, describe_model(system)), generator_bus_ids, branch_bus_ids)
 
 
 class ContingencyAlarms:
@@ -59,30 +63,40 @@ class ContingencyAlarms:
         )
         return any(item.process is not None and item.process.release != get_release() for item in statuses)
 
+    async def _load_conditions(self, manifest: Manifest) -> ContingencyConditions:
+        system = await self._services.reader.load_model(manifest)
+        if self._conditions is None or self._conditions[0] != system.content_hash:
+            self._conditions = system.content_hash, await asyncio.to_thread(describe_conditions, system)
+        return self._conditions[1]
+
+    async def _apply_missing_run(self) -> None:
+        context, store = self._services.context, self._services.alarms.store
+        conditions = await self._load_conditions(await self._services.reader.get_head())
+        now, is_enabled = format_time(context.clock.get_time_us()), context.config.contingencies.cores_per_node > 0
+        if changes := conditions.list_changes_without_run(store.table.open.values(), now, is_enabled):
+            await store.commit_alarms(lambda table: table.plan_conditions(changes))
+
     async def _apply_new_run(self) -> None:
         services = self._services
         try:
             run = (await services.contingencies.get_status(Page(0, 0), is_for_person=False)).finished
         except UnavailableError:
             run = None
+        has_alarms = any(alarm.kind == "contingency" for alarm in services.alarms.store.table.open.values())
         if run is None or run.is_stale:
-            is_enabled, self._applied_version = services.context.config.contingencies.cores_per_node > 0, 0
-            ended_at = None if is_enabled else format_time(services.context.clock.get_time_us())
-            if changes := list_changes_without_run(services.alarms.store.table.open.values(), ended_at):
-                await services.alarms.store.commit_alarms(lambda table: table.plan_conditions(changes))
+            self._applied_version = 0
+            if has_alarms:
+                await self._apply_missing_run()
             return
         if run.version <= self._applied_version:
             return
         row_count, version = run.finding_counts["no_solution"] + run.finding_counts["limit"], run.version
-        if row_count or any(alarm.kind == "contingency" for alarm in services.alarms.store.table.open.values()):
+        if row_count or has_alarms:
             page = Page(0, min(row_count, MAX_PAGE_ROW_COUNT))
             run = (await services.contingencies.get_status(page, is_for_person=False)).finished
             if run is None or run.version != version or await self._is_upgrading():
                 return
-            system = await services.reader.load_model(await services.reader.get_manifest(version))
-            if self._conditions is None or self._conditions[0] != system.content_hash:
-                self._conditions = system.content_hash, await asyncio.to_thread(describe_conditions, system)
-            conditions, finished = self._conditions[1], run
+            conditions, finished = await self._load_conditions(await services.reader.get_manifest(version)), run
             await services.alarms.store.commit_alarms(
                 lambda table: table.plan_conditions(conditions.list_changes(finished, table.open.values()))
             )

@@ -99,13 +99,13 @@ class BaseCaseSummary(msgspec.Struct, kw_only=True):
     assumptions: list[str] = []
     warnings: list[str] = []
     unchecked_bus_ids: list[int] = []
-    """They may be energized, but have no voltage in the base case."""
+    """They may be energized, but have no voltage in the version or in the base case."""
 
 
 class ContingencyReport(BaseCaseSummary, kw_only=True):
     label: Literal["simulated"] = "simulated"
     verdict: Literal["secure", "insecure", "incomplete"]
-    """`secure` only if every outage has been solved, and each is secure."""
+    """`secure` only if every outage has been solved, each is secure, and so is the base case."""
     finished_count: int
     outcome_counts: dict[str, int]
     finding_counts: dict[str, int]
@@ -123,7 +123,7 @@ class ContingencyRun(ContingencyReport, kw_only=True):
     age_s: float = 0.0
     """Of the version."""
     is_stale: bool = False
-    """The version is over 15 minutes old."""
+    """The version is over 15 minutes old, or its model is no longer the active one."""
 
 
 class ContingencyStatus(msgspec.Struct):
@@ -153,9 +153,10 @@ def create_report(
     outcome_counts, finding_counts = counts or count_rows(rows)
     row_count = sum(outcome_counts.values())
     is_complete = row_count == summary.outage_count and not (summary.cannot_answer or summary.unchecked_bus_ids)
+    is_insecure = outcome_counts["secure"] < row_count or summary.existing_violations
     return ContingencyReport(
         **msgspec.structs.asdict(summary),
-        verdict="insecure" if outcome_counts["secure"] < row_count else "secure" if is_complete else "incomplete",
+        verdict="insecure" if is_insecure else "secure" if is_complete else "incomplete",
         finished_count=row_count,
         outcome_counts=outcome_counts,
         finding_counts=finding_counts,

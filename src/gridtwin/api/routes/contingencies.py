@@ -25,10 +25,20 @@ class RunParameters(PageParameters, kw_only=True):
     wait_s: Annotated[float, msgspec.Meta(ge=0, le=10, description="The longest wait for the run to end.")] = 0.0
 
 
+async def _add_warnings(call: Call, run: ContingencyRun) -> ContingencyRun:
+    if run.status == "done":
+        run.warnings = run.warnings + await call.services.change_warnings.list_cached_warnings(
+            run.version, run.is_stale
+        )
+    return run
+
+
 @routes.add("GET", "/v1/contingencies", rate_limit=BULK)
 async def get_contingencies(call: Call, parameters: PageParameters) -> ContingencyStatus:
     """Return the last finished run of the continuous N-1 analysis, and the one in progress, the worst rows first."""
-    return await call.services.contingencies.get_status(Page(parameters.offset, parameters.limit))
+    status = await call.services.contingencies.get_status(Page(parameters.offset, parameters.limit))
+    status.finished = status.finished and await _add_warnings(call, status.finished)
+    return status
 
 
 @routes.add(
@@ -41,11 +51,12 @@ async def submit_contingency_run(call: Call, body: ContingencyRequest) -> Contin
     call.require_valid_credential()
     run = await dispatcher.get_run(request, Page(0, DEFAULT_ROW_COUNT), 0.0)
     await dispatcher.store_request(request)
-    return run
+    return await _add_warnings(call, run)
 
 
 @routes.add("GET", "/v1/contingency-runs/{id}", rate_limit=BULK)
 async def get_contingency_run(call: Call, parameters: RunParameters) -> ContingencyRun:
     """Return a run's progress, and its rows so far. A run whose result the what-if nodes no longer have runs again."""
     dispatcher, page = call.services.contingencies, Page(parameters.offset, parameters.limit)
-    return await dispatcher.get_run(await dispatcher.read_request(parameters.id), page, parameters.wait_s)
+    run = await dispatcher.get_run(await dispatcher.read_request(parameters.id), page, parameters.wait_s)
+    return await _add_warnings(call, run)

@@ -6,14 +6,11 @@ import msgspec
 
 from gridtwin.api.limits import WRITE
 from gridtwin.api.routing import Call, Parameters, RouteTable
-from gridtwin.errors import UnavailableError
 from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.times import format_time
 from gridtwin.protocol.switching import OrderJob, SwitchingOrder
 from gridtwin.protocol.what_if import WhatIfJob, WhatIfRequest
 from gridtwin.whatif.messages import JobRequest, WhatIfProgress
-
-MAX_LISTED_BREAKER_COUNT = 10
 
 _JobFields = dict[str, Any]
 
@@ -53,22 +50,7 @@ async def _list_warnings(call: Call, version: int) -> list[str]:
     age_us = services.currency.get_present_us() - (await services.reader.get_manifest(version)).as_of_us
     if age_us > MAX_READING_AGE_US:
         warnings.append(f"The version is not current: its as-of time was {age_us / 1e6:.0f} s ago.")
-    newest = services.reader.newest_manifest
-    if newest is not None and newest.model_hash != (await services.reader.get_manifest(version)).model_hash:
-        warnings.append("The model has changed since the version; IDs are those of the version's model.")
-    if newest is not None and (pair := services.pairs.describe_version(newest)) and pair.overrides_may_be_outdated:
-        warnings.append(f"Crew reports may be outdated, because they cannot be confirmed with centre {pair.partner}.")
-    try:
-        breaker_ids = await call.services.what_ifs.list_switched_breakers(version)
-    except UnavailableError:
-        return [*warnings, "Whether the topology has changed since the version could not be checked."]
-    if breaker_ids:
-        names = ", ".join(breaker_ids[:MAX_LISTED_BREAKER_COUNT])
-        warnings.append(
-            "The topology has changed since the version, or differs from what was assumed, "
-            f"at {len(breaker_ids)} breakers, such as {names}."
-        )
-    return warnings
+    return warnings + await services.change_warnings.list_warnings(version)
 
 
 async def _submit_job(call: Call, body: JobRequest) -> _JobFields:

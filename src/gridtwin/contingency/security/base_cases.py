@@ -22,10 +22,12 @@ from gridtwin.model.assembly import assemble_system
 from gridtwin.model.grid import UNLIMITED_MW, Grid
 from gridtwin.model.power_flow import solve_power_flow
 from gridtwin.model.sensors import Sensors
+from gridtwin.model.settings import SETTING_ELEMENT_TYPES
 from gridtwin.model.state import SETTING_DTYPE, Label, SettingKind, State, create_unknown_state
 from gridtwin.model.system import System
 from gridtwin.model.tables import select_rows
 from gridtwin.model.times import format_time
+from gridtwin.model.validation import find_element_buses
 from gridtwin.protocol.contingencies import BaseCaseSummary, OutageId
 
 LOAD_ITERATION_COUNT = 4
@@ -69,15 +71,18 @@ def prepare_version(
     is_injection_assumed = assumed.is_injection_assumed & base.solution.is_energized
     is_assumed = is_injection_assumed | (state.energized["label"] == Label.UNKNOWN)
     is_assumed[case.network.ends[:, assumed.is_end_assumed.any(axis=0)]] = True
+    settings, unknown_units = assumed.settings, np.flatnonzero(~assumed.units.is_known)
+    is_assumed[find_element_buses(case.grid, SETTING_ELEMENT_TYPES[settings["kind"]], settings["element_index"])] = True
     is_unit_assumed = find_assumed_outputs(base, assumed)
-    is_unit_assumed[: len(assumed.units.is_known)] |= ~assumed.units.is_known
+    is_unit_assumed[unknown_units] = is_assumed[case.generators.bus_index[unknown_units]] = True
     analysis = SecurityAnalysis(base, expand_neighbourhood(case, is_assumed, 1), is_unit_assumed)
     numbers = list_outages(base) if outages is None else resolve_outages(system, outages)
     summary = BaseCaseSummary(
         version=version, as_of=format_time(as_of_us), base_state_sha256=hash_state(state), outage_count=len(numbers)
     )
     summary.model_hash = system.content_hash
-    if not (state.buses["label"][:, 0] != Label.UNKNOWN).any():
+    is_voltage_unknown = state.buses["label"][:, 0] == Label.UNKNOWN
+    if not (state.buses["value"][~is_voltage_unknown, 0] > 0).any():
         summary.cannot_answer, summary.outage_count = "The version has no voltage.", 0
         return PreparedAnalysis(analysis, numbers[:0], summary)
     summary.existing_violations = list_existing_violations(system, state, base)[0]
@@ -89,19 +94,24 @@ def prepare_version(
     }
     summary.assumptions = [f"{count} {text}." for text, count in counts.items() if count]
     is_dead = (state.energized["label"] != Label.UNKNOWN) & (state.energized["value"] == 0)
-    _warn_of_unchecked_buses(summary, base, is_dead)
+    _warn_of_unchecked_buses(summary, base, is_dead, is_voltage_unknown)
     return PreparedAnalysis(analysis, numbers, summary)
 
 
-def _warn_of_unchecked_buses(summary: BaseCaseSummary, base: BaseCase, is_dead: BoolArray) -> None:
+def _warn_of_unchecked_buses(
+    summary: BaseCaseSummary, base: BaseCase, is_dead: BoolArray, is_voltage_unknown: BoolArray
+) -> None:
+    is_unsolved = np.isnan(base.solution.magnitude_pu)
+    is_simulated = base.solution.is_energized & ~is_unsolved
     causes = {
-        "have no solution in the base case": np.isnan(base.solution.magnitude_pu),
+        "have no solution in the base case": is_unsolved,
+        "have no known voltage, and are simulated on assumed inputs": is_simulated & is_voltage_unknown,
         "may be energized, but have no source in the base case": ~base.solution.is_energized & ~is_dead,
     }
     for cause, is_unchecked in causes.items():
         if ids := base.case.grid.buses.id[is_unchecked].tolist():
             summary.warnings.append(
-                f"{len(ids)} buses, such as {ids[:MAX_NAMED_COUNT]}, {cause}. They are not checked."
+                f"{len(ids)} buses, such as {ids[:MAX_NAMED_COUNT]}, {cause}. They count as unchecked."
             )
             summary.unchecked_bus_ids = summary.unchecked_bus_ids + ids
 
@@ -169,5 +179,5 @@ def prepare_model(
         assumptions=["The base case is the model's power flow."],
         warnings=warnings,
     )
-    _warn_of_unchecked_buses(summary, base, state.energized["value"] == 0)
+    _warn_of_unchecked_buses(summary, base, state.energized["value"] == 0, np.zeros(len(grid.buses), np.bool_))
     return PreparedAnalysis(analysis, numbers, summary)

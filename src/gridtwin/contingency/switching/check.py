@@ -47,6 +47,7 @@ class _OrderChecker:
         )
         self._scheduled_mw, self._case.tolerance_scale = base.case.generators.p_mw.copy(), FINE_TOLERANCE_SCALE
         self._violations: dict[tuple[str, int], float] = {}
+        self._curtailed_mw = 0.0
 
     def check_step(self, operation: Operation) -> StepCheck:
         case, previous, previous_mva, was_closed = (
@@ -70,9 +71,16 @@ class _OrderChecker:
         is_restored = outcome.solution.is_energized & ~previous.is_energized
         lost_mw = compute_lost_outputs(before, outcome)
         np.copyto(self._scheduled_mw, before.case.generators.p_mw - lost_mw, where=lost_mw > 0)
+        # A surplus is curtailed again in each later step, and counts against the step that adds to it.
+        curtailed_mw, self._curtailed_mw = (
+            outcome.steps[0].curtailed_mw - self._curtailed_mw,
+            outcome.steps[0].curtailed_mw,
+        )
         check = StepCheck(
             lost_load_mw=outcome.lost_mw,
-            lost_generation_mw=round(float(lost_mw.sum()), 3),
+            lost_generation_mw=round(
+                max(float(lost_mw.sum()), curtailed_mw * (curtailed_mw > self._resolution_mva)), 3
+            ),
             restored_load_mw=round(float(np.maximum(outcome.supplied_mw[is_restored], 0).sum()), 3),
             lost_bus_ids=outcome.steps[0].lost_bus_ids,
         )

@@ -12,6 +12,7 @@ from gridtwin.protocol.contingencies import STALE_AFTER_S, ContingencyRequest, C
 from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.rpc import RpcClient
 from gridtwin.versions.answers import AnswerStore
+from gridtwin.versions.reader import VersionReader
 from gridtwin.whatif.contingencies.messages import (
     GetContinuousRuns,
     GetRequestedRun,
@@ -34,8 +35,10 @@ def _get_progress(run: ContingencyRun | None) -> tuple[int, int]:
 
 
 class ContingencyDispatcher:
-    def __init__(self, context: NodeContext, answers: AnswerStore, get_present_us: Callable[[], int]) -> None:
-        self._context, self._answers, self._get_present_us = context, answers, get_present_us
+    def __init__(
+        self, context: NodeContext, answers: AnswerStore, reader: VersionReader, get_present_us: Callable[[], int]
+    ) -> None:
+        self._context, self._answers, self._reader, self._get_present_us = context, answers, reader, get_present_us
 
     async def _ask_nodes(self, message: msgspec.Struct, reply_type: type[Reply]) -> list[tuple[RpcClient, Reply]]:
         clients = [self._context.peers.get(node.rpc_address) for node in self._context.config.get_nodes("whatif")]
@@ -58,7 +61,11 @@ class ContingencyDispatcher:
     def _add_age(self, run: ContingencyRun) -> ContingencyRun:
         assert run.as_of is not None
         run.age_s = max(0.0, (self._get_present_us() - parse_time(run.as_of)) / 1e6)
-        run.is_stale = run.age_s > STALE_AFTER_S
+        newest = self._reader.newest_manifest
+        has_old_model = (
+            newest is not None and newest.version > run.version and run.model_hash not in (None, newest.model_hash)
+        )
+        run.is_stale = run.age_s > STALE_AFTER_S or has_old_model
         return run
 
     async def get_status(self, page: Page, is_for_person: bool = True) -> ContingencyStatus:

@@ -63,6 +63,14 @@ class Run:
         missing = [index for index in range(self.share_count) if index not in self.shares]
         return next((index for index in missing if index % node_count == rank), missing[-1 - rank % len(missing)])
 
+    def merge_shares(self, summary: BaseCaseSummary | None, shares: dict[int, Share]) -> None:
+        """A failure yields to a result. The summary of a failed preparation has no outages."""
+        if self.summary is None or (summary is not None and summary.outage_count > self.summary.outage_count):
+            self.summary = summary
+        for index, share in shares.items():
+            if index not in self.shares or (self.shares[index].error and not share.error):
+                self.shares[index] = share
+
     def iterate_rows(self) -> Iterator[Contingency]:
         return heapq.merge(*(share.rows for share in self.shares.values()), key=Contingency.get_rank)
 
@@ -124,8 +132,7 @@ class RunTable:
         if run.is_continuous and (earlier := self._earlier_findings) is not None:
             for row in rows:
                 row.is_new = row.get_rank()[0] < earlier.get((row.kind, row.id), len(FINDINGS))
-        run.summary = run.summary or summary
-        run.shares.setdefault(index, Share(sorted(rows, key=Contingency.get_rank), *count_rows(rows), error))
+        run.merge_shares(summary, {index: Share(sorted(rows, key=Contingency.get_rank), *count_rows(rows), error)})
         self._drop_old_runs()
 
     def create_request(self) -> ExchangeShares:
@@ -139,7 +146,9 @@ class RunTable:
             is_current = run.version > request.finished_version if run.is_continuous else not run.is_finished
             shares = {index: run.shares[index] for index in run.shares.keys() - set(known or ())}
             if is_current if known is None else shares:
-                updates.append(RunUpdate(run.request, run.is_continuous, None if known else run.summary, shares))
+                # A node with only one share may have the summary of a failed preparation.
+                summary = run.summary if len(known or ()) <= 1 else None
+                updates.append(RunUpdate(run.request, run.is_continuous, summary, shares))
         return updates
 
     def apply_updates(self, updates: list[RunUpdate]) -> None:
@@ -148,11 +157,8 @@ class RunTable:
             run = self.runs.get(run.key, run)
             # Without a summary, the update continues a run that this node has dropped since it asked.
             if run.summary or update.summary or not update.shares:
-                run.summary, run.shares, self.runs[run.key] = (
-                    run.summary or update.summary,
-                    update.shares | run.shares,
-                    run,
-                )
+                run.merge_shares(update.summary, update.shares)
+                self.runs[run.key] = run
         self._drop_old_runs()
 
     def _drop_old_runs(self) -> None:

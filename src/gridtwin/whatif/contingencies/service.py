@@ -40,6 +40,8 @@ RETRY_DELAY_S = 1.0
 SHARE_TIMEOUT_S = 600.0
 MAX_FAILURE_COUNT = 3
 """A share whose process has failed this often in a row is recorded as not solved, so that its run ends."""
+MAX_FAILURE_COUNT_WITH_PEERS = 10
+"""Counted from a peer's last share, so a node whose process fails leaves the shares to those whose processes work."""
 
 logger = structlog.get_logger()
 
@@ -87,6 +89,8 @@ class ContingencyService:
             return
         self._answering_names.add(node.name)
         if updates:
+            if any(update.shares for update in updates):
+                self._failure_count = 0
             self._table.apply_updates(updates)
             self._signal_change()
 
@@ -158,7 +162,8 @@ class ContingencyService:
             result, failure = msgspec.msgpack.decode(await self._process.run_job(job), type=ShareResult), None
         except GridtwinError as error:
             self._failure_count += 1
-            if isinstance(error, UnavailableError) and self._failure_count < MAX_FAILURE_COUNT:
+            max_count = MAX_FAILURE_COUNT_WITH_PEERS if self._answering_names else MAX_FAILURE_COUNT
+            if isinstance(error, UnavailableError) and self._failure_count < max_count:
                 raise
             logger.warning("contingency_share_failed", version=run.version, share=job.share_index, error=str(error))
             summary = BaseCaseSummary(
