@@ -8,14 +8,19 @@ import pytest
 import zstandard
 
 from gridtwin.errors import InvalidInputError
+from gridtwin.history.estimator import encode_areas
 from gridtwin.model.frame import NO_AGE_US
+from gridtwin.model.grid import has_switches
+from gridtwin.model.importers.switches import mark_switches
 from gridtwin.model.state import Label, SettingKind, State, create_unknown_state
+from gridtwin.pipeline.parts import PartWriter
 from gridtwin.simulator.substations import BayFinder
 from gridtwin.versions.codec import decode_keyframe, decode_state, encode_delta, encode_keyframe
 from tests.model.support import create_settings
 from tests.topology.support import create_substations, find_loaded_coupler, find_loaded_line, list_line_breakers
 from tests.topology.test_live import start_workers
 from tests.versions.test_codec import create_state
+from tests.versions.test_parts import BlobList
 
 SPECIAL_NUMBERS = [(0.0, 0.0), (-0.0, 0.0), (0.0, 0.5), (1.5, 0.0), (1e20, 1.0), (1.0, 1e9), (np.nan, 1.0), (5e-4, 0.0)]
 
@@ -97,3 +102,18 @@ def test_damaged_data_is_refused_or_decoded_within_bounds():
             messages += str(error)
     assert "a patch outside the image" in messages
     assert "the template and the links" in messages
+
+
+@pytest.mark.parametrize(("has_kinds", "expected_format"), [(False, 1), (True, 3)])
+async def test_a_model_that_release_0_4_0_could_import_keeps_its_format(has_kinds, expected_format):
+    """Its switches are couplers without a kind, and the clients of that release reject format 3."""
+    system = create_substations("double_busbar", "case30", 1)
+    branches = replace(system.grid.branches, switch_kind=system.grid.branches.switch_kind * has_kinds)
+    system = replace(system, grid=mark_switches(replace(system.grid, branches=branches)))
+    assert has_switches(system.grid)
+    state = create_unknown_state(len(system.grid.buses), len(branches), len(system.breakers))
+    writer = PartWriter(BlobList(), (), system.grid, 0.0, [0])
+    await writer.store_part({0: state}, {0: None}, {0: b""}, {0: b""}, {}, False)
+    past = encode_areas(system, state)
+    for data in (encode_delta(writer._stored.keyframes[0], state), *past.keyframes, *past.deltas):
+        assert zstandard.decompress(data)[0] == expected_format

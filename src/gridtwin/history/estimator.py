@@ -28,7 +28,7 @@ from gridtwin.history.lag_variance import add_lag_variances
 from gridtwin.history.messages import EncodedAreas
 from gridtwin.history.revision import align_angles, merge_states
 from gridtwin.model.frame import Evidence, Frame
-from gridtwin.model.grid import get_end_buses, has_switches
+from gridtwin.model.grid import get_end_buses, has_sparse_versions
 from gridtwin.model.sensors import MAX_READING_AGE_US, SETTING_KINDS, compute_max_reading_age_us
 from gridtwin.model.settings import find_setting_starts
 from gridtwin.model.state import Label, Reason, State, create_unknown_state
@@ -371,7 +371,7 @@ def _create_empty_state(system: System) -> State:
 
 
 def encode_areas(system: System, whole: State) -> EncodedAreas:
-    answer, is_sparse = EncodedAreas([], []), has_switches(system.grid)
+    answer, is_sparse = EncodedAreas([], []), has_sparse_versions(system.grid)
     for state in split_state(system, whole):
         keyframe, data = encode_keyframe(state, system.grid.base_mva, is_sparse)
         answer.keyframes.append(data)

@@ -325,6 +325,11 @@ def has_switches(grid: Grid) -> bool:
     return bool(grid.branches.switch_kind.any())
 
 
+def has_sparse_versions(grid: Grid) -> bool:
+    """Only if the file states switches' kinds. Release 0.4.0 ran every other model, and its clients reject format 3."""
+    return bool((grid.branches.switch_kind > SwitchKind.SWITCH).any())
+
+
 def find_shunt_buses(grid: Grid) -> BoolArray:
     has_shunt = (grid.buses.shunt_conductance_pu != 0) | (grid.buses.shunt_susceptance_pu != 0)
     has_shunt[grid.shunt_steps.bus_index] = True
