@@ -49,6 +49,33 @@ while a group waited for its expansion, so p99 freshness missed its target. So d
 
 No single cause of the CPU time remains. Of the worker's samples, the expansion has 8%, the encoding 8%, rebuilds 9% and the reduction of frames 2%. Searches have 28%, and each rebuild restarts them.
 
+That format was first used for every model with switches. A MATPOWER or pandapower model that is mostly couplers has them too, and release 0.4.0 could run it: on such a cluster, its client
+failed on every update, subscription and past state. Those models keep the dense format, at the size that they had.
+
+## A what-if node's memory
+
+In the full-size storm the two what-if nodes used 3.5 and 4.6 GiB, against the 2 GiB of P3. Each ran up to two jobs with four variants each, beside an N-1 child of 1.0 GiB.
+Peak resident memory of one process, with 368,321 buses and 427,545 branches:
+
+| Running | GiB |
+|---|---|
+| Modules and kernels; with the model and a state | 0.28; 0.41 |
+| One job without variants | 1.05 to 1.08 |
+| One job, and its three variants in turn | 1.38 |
+| The same, with the variants at once | 2.23 |
+| After a job; after `malloc_trim` | 0.71 to 1.12; 0.57 |
+
+So even one job does not fit beside the child. `whatif/memory.py` derives the concurrency from the model's size. The bus-branch grid of 38,000 buses keeps two jobs with four variants, and its child.
+
+| Option | Result |
+|---|---|
+| Admit by the measured resident size | A job's peak comes seconds after its admission |
+| Let a job wait for the child's share | The child has idle priority, so the wait has no bound |
+| Let a job end the child (chosen) | The share runs again, and counts as no failure. Under frequent what-ifs, N-1 does not advance. |
+| Solve on the merged buses | The real remedy, with a ninth of the buses; not built |
+
+The full-size storm has not run since. Its what-ifs will queue for longer.
+
 ## Import
 
 304,000 nodes from XIIDM take 13.6 to 15.2 s instead of 20.4: ASCII names are encoded in one step, the XML is parsed beside pypowsybl's load, and the child skips pandapower and its runtime's shutdown.

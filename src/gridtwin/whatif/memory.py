@@ -1,0 +1,87 @@
+"""What a what-if node may run at once within its memory. journal/substation-cost.md has the measured sizes."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from gridtwin.contingency.study import MAX_VARIANT_COUNT
+from gridtwin.model.grid import Grid
+from gridtwin.runtime.jobs import JobProcess
+from gridtwin.runtime.process import release_freed_memory
+
+MAX_RUNNING_JOB_COUNT = 2
+BUDGET_BYTES = 1800 << 20
+"""For the node and its child. Promise P3 allows 2 GiB."""
+PROCESS_BYTES = 400 << 20
+"""Modules and kernels. The following sizes are for each bus and each branch."""
+NODE_ELEMENT_BYTES = 400
+SOLVER_ELEMENT_BYTES = 900
+JOB_ELEMENT_BYTES = 1300
+"""With one variant at a time."""
+VARIANT_ELEMENT_BYTES = 600
+RESTART_DELAY_S = 2.0
+"""The solver's start takes seconds, so it is not tried in each gap between the jobs of a burst."""
+
+
+class Concurrency(NamedTuple):
+    job_count: int = MAX_RUNNING_JOB_COUNT
+    variant_count: int = MAX_VARIANT_COUNT
+    """Of each job."""
+    includes_solver: bool = True
+    """Whether the N-1 solver's process may exist while a job runs."""
+
+
+def plan_concurrency(grid: Grid) -> Concurrency:
+    """One job always runs. The remaining memory goes to the N-1 solver, then to a second job, then to variants."""
+    element_count = len(grid.buses) + len(grid.branches)
+    job_bytes = JOB_ELEMENT_BYTES * element_count
+    free_bytes = BUDGET_BYTES - 2 * PROCESS_BYTES - (NODE_ELEMENT_BYTES + SOLVER_ELEMENT_BYTES) * element_count
+    if free_bytes < job_bytes:
+        return Concurrency(1, 1, includes_solver=False)
+    job_count = min(free_bytes // job_bytes, MAX_RUNNING_JOB_COUNT)
+    variant_count = 1 + (free_bytes // job_count - job_bytes) // (VARIANT_ELEMENT_BYTES * element_count)
+    return Concurrency(job_count, min(variant_count, MAX_VARIANT_COUNT))
+
+
+class PreemptibleProcess(JobProcess):
+    """A child that is ended while the node needs its memory. Its job then runs again, and does not fail."""
+
+    def __init__(self, name: str, command: Sequence[str], timeout_s: float) -> None:
+        super().__init__(name, command, timeout_s)
+        self._preemption_count = 0
+        self._may_run = asyncio.Event()
+        self._may_run.set()
+        self._restart: asyncio.TimerHandle | None = None
+        self._attempt: asyncio.Task[bytes] | None = None
+
+    async def run_job(self, job: object) -> bytes:
+        while True:
+            while not self._may_run.is_set():
+                await self._may_run.wait()
+            attempt = self._attempt = asyncio.create_task(super().run_job(job))
+            try:
+                await asyncio.wait([attempt])
+            finally:
+                attempt.cancel()
+            if not attempt.cancelled():
+                return attempt.result()
+
+    @contextlib.contextmanager
+    def preempt_child(self) -> Iterator[None]:
+        self._preemption_count += 1
+        self._may_run.clear()
+        for pending in (self._restart, self._attempt):
+            if pending is not None:
+                pending.cancel()
+        self.stop()
+        try:
+            yield
+        finally:
+            self._preemption_count -= 1
+            if self._preemption_count == 0:
+                self._restart = asyncio.get_running_loop().call_later(RESTART_DELAY_S, self._allow_restart)
+
+    def _allow_restart(self) -> None:
+        release_freed_memory()
+        self._may_run.set()

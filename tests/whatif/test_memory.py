@@ -1,0 +1,60 @@
+"""The bounds on what a what-if node runs at once."""
+
+import asyncio
+import sys
+from types import SimpleNamespace
+
+import psutil
+import pytest
+
+from gridtwin.whatif import memory
+from gridtwin.whatif.memory import Concurrency, PreemptibleProcess, plan_concurrency
+from tests.polling import TIMEOUT_S
+
+CHILD = """
+import os, pathlib
+from gridtwin.runtime.jobs import serve_jobs
+
+def run_job(path):
+    while not pathlib.Path(path).exists():
+        pass
+    return str(os.getpid()).encode()
+
+serve_jobs(str, run_job)
+"""
+
+
+@pytest.mark.parametrize(
+    ("bus_count", "branch_count", "expected"),
+    [
+        (38_000, 60_000, Concurrency(2, 4, True)),
+        (100_000, 120_000, Concurrency(2, 1, True)),
+        (140_000, 160_000, Concurrency(1, 2, True)),
+        (368_321, 427_545, Concurrency(1, 1, False)),
+        (5_000_000, 6_000_000, Concurrency(1, 1, False)),
+    ],
+)
+def test_a_larger_model_runs_less_at_once(bus_count, branch_count, expected):
+    assert plan_concurrency(SimpleNamespace(buses=range(bus_count), branches=range(branch_count))) == expected
+
+
+@pytest.mark.parametrize("is_busy", [False, True])
+async def test_preempted_child_ends_and_its_job_runs_afterwards(tmp_path, monkeypatch, is_busy):
+    monkeypatch.setattr(memory, "RESTART_DELAY_S", 0)
+    process, path = PreemptibleProcess("test", [sys.executable, "-c", CHILD], TIMEOUT_S), tmp_path / "release"
+    try:
+        first_pid = int(await process.run_job(str(tmp_path)))
+        task = asyncio.create_task(process.run_job(str(path)))
+        if is_busy:
+            await asyncio.wait([task], timeout=0.05)
+        with process.preempt_child():
+            with process.preempt_child():
+                path.touch()
+            async with asyncio.timeout(TIMEOUT_S):
+                while psutil.pid_exists(first_pid):
+                    await asyncio.sleep(0.01)
+            await asyncio.wait([task], timeout=0.05)
+            assert (process.pid, task.done()) == (None, False)
+        assert int(await asyncio.wait_for(task, TIMEOUT_S)) == process.pid != first_pid
+    finally:
+        process.stop()
