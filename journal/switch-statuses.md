@@ -50,3 +50,22 @@ A hand-operated switch keeps its position for months, but an override ends after
 
 A renewal is dated 3 days back and ordered by the time of the first entry, so that it never replaces a withdrawal that its writer has not seen. It keeps the report's state:
 an overruled report stays overruled, and one whose state is lost never applies. Only switches without a sensor may have such a report.
+
+## An independent test
+
+A cluster of two workers ran `case30` with double busbars, and a client compared the newest version with the truth ten times a second.
+
+| Tried | Result |
+|---|---|
+| Busbar splits and a joining, each as a worker was killed or paused, or a sequencer killed | No false value; a report until withdrawn kept applying |
+| Such a report on a switch with a sensor; an invalid position | Refused, with the cause |
+| Study cases of the split grid in all three formats | Their power flows have the true lowest voltage within 0.0001 pu |
+| The demo on 200 buses, and three diagrams with single and double busbars | Readable, and the flows of the single busbars balance |
+| A client of release 0.4.0, on a model of couplers | It [could not decode the versions](substation-cost.md#the-sparse-encoding); fixed |
+| The coupler is closed again, and its report of `open` stands | **Open, as T7.** Its 37 MW are shown as 0 for as long as the report lasts. |
+
+In T7, an open disconnector of either bay could carry the same flow if it were closed, so the readings do not exclude the report, and the processor doubts only those disconnectors. A stuck status sensor
+on that coupler is doubted with them. Treating a report alike would withhold a correct one whenever a disconnector's status sticks.
+
+T3's replay (seed 3, 11 to 16 s) has no violation now, and had been deleted. `tests/known_bugs/test_substations.py` replays two windows that still fail: the dead bay of seed 2, and false flows for 1.9 s
+in seed 3, whose cause was not traced. Over 35 s, the seeds now have 2 and 24 violations.
