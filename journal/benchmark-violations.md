@@ -113,7 +113,7 @@ its voltage alone gives it (`positions.py`).
   The run was not reproduced, so this rests on those times. The two periods would be 4.03 and 3.28 s.
 - **A restored bus.** `find_invented_values` judged only on the true topology at the as-of time. A sample 70 ms after a restoration shows 6 buses as de-energized, from zero voltages that are still the newest readings.
   Their loads are unobservable once they are live, so the zeros counted as invented. But a value is inferred if fresh readings determine it, and the open statuses were still fresh.
-  So the checker was wrong. It now also judges on the topology before each operation whose correct status has not been delivered (`tests/verification/test_invented_values.py`).
+  So the checker was wrong. It now accepts a 0 that such statuses determine, [and nothing else](lasting-faults.md#independent-test) (`tests/verification/test_invented_values.py`).
 
 ### Other violations seen, and not traced
 

@@ -8,8 +8,7 @@ from benchmarks.replay.pipeline import START_US
 from benchmarks.replay.twins import MAX_MISFIT_SIGMAS, fit_twin_state, judge_instance
 from gridtwin.model.state import Label
 from gridtwin.simulator.instances import NETWORKS, InstanceSpace, create_instance
-from gridtwin.verification import accuracy
-from gridtwin.verification.field import get_reference_grid
+from gridtwin.verification.accuracy import SampleEvaluation
 from gridtwin.verification.records import ERROR_DTYPE
 from gridtwin.verification.reference import get_bus_table
 
@@ -39,11 +38,10 @@ async def test_the_open_statuses_of_a_gateway_that_restarts_into_a_blackout_are_
 
 async def test_the_values_that_rest_on_a_wrong_zero_injection_are_right_in_a_twin(monkeypatch):
     """The checker accepts these values, unless its reference loses the model's zero injections."""
-    estimate, faults = accuracy._estimate_on_topology, ["radial_trip", "stuck_both_ends", "unmodelled_load"]
-    instance = create_instance(21, START_US, InstanceSpace(faults, [1, 2], sensor_densities=[5], area_counts=[1]))
-    true_grid = get_reference_grid(instance.simulation, instance.simulation.end_us - 1)
-    monkeypatch.setattr(accuracy, "_estimate_on_topology", lambda _, *arguments: estimate(true_grid, *arguments))
-    verdict = await judge_instance(instance)
+    estimate, faults = SampleEvaluation._estimate, ["radial_trip", "stuck_both_ends", "unmodelled_load"]
+    monkeypatch.setattr(SampleEvaluation, "_estimate", lambda *arguments: estimate(*arguments[:3]))
+    space = InstanceSpace(faults, [1, 2], sensor_densities=[5], area_counts=[1])
+    verdict = await judge_instance(create_instance(21, START_US, space))
     assert verdict.is_undecidable, verdict
 
 
@@ -52,8 +50,7 @@ async def test_a_value_that_no_reading_determines_is_not_right_in_a_twin(monkeyp
         sample = select_sample(instance, samples)
         truth, cells = instance.simulation.get_truth(sample.as_of_us), sample.state.buses[:, 2]
         is_undetermined = get_bus_table(
-            instance.simulation.system.grid,
-            np.isnan(accuracy.SampleEvaluation(instance.simulation, sample).reference.value),
+            instance.simulation.system.grid, np.isnan(SampleEvaluation(instance.simulation, sample).reference.value)
         )
         bus = np.flatnonzero(is_undetermined[:, 2] & (cells["label"] == Label.UNKNOWN))[0]
         cells["value"][bus], cells["sigma"][bus], cells["label"][bus] = truth.buses[bus, 2], 1.0, Label.INFERRED

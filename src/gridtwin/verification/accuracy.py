@@ -1,19 +1,17 @@
 """Compares one published version with ground truth and with the reference estimate."""
 
-from collections.abc import Iterator
 from dataclasses import replace
 
 import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray, Int64Array
-from gridtwin.model.grid import Grid
-from gridtwin.model.sensors import MAX_READING_AGE_US, SensorKind, Sensors
+from gridtwin.model.grid import Grid, get_end_buses
+from gridtwin.model.sensors import Position, SensorKind, Sensors
 from gridtwin.model.state import Label
 from gridtwin.model.tables import select_rows
-from gridtwin.simulator.simulation import Truth
 from gridtwin.verification.check_state import StateChecker
 from gridtwin.verification.clock import Timeline, format_offset
-from gridtwin.verification.exemptions import CONTRADICTION_SIGMAS
+from gridtwin.verification.exemptions import CONTRADICTION_SIGMAS, MIN_ENERGIZED_VOLTAGE_PU
 from gridtwin.verification.false_values import ErrorFinder, find_exemptions
 from gridtwin.verification.field import (
     Field,
@@ -22,7 +20,7 @@ from gridtwin.verification.field import (
     get_true_quantities,
     get_true_voltages,
 )
-from gridtwin.verification.network import get_kind_offsets, get_sensor_rows
+from gridtwin.verification.network import find_components, find_supplied_buses, get_kind_offsets, get_sensor_rows
 from gridtwin.verification.records import StateSample
 from gridtwin.verification.reference import (
     ReferenceEstimate,
@@ -59,20 +57,6 @@ def describe_sample(timeline: Timeline, sample: StateSample) -> str:
     return f"sampled version={sample.version} ({format_offset(timeline, sample.as_of_us)})"
 
 
-def _estimate_on_topology(
-    grid: Grid, sensors: Sensors, truth: Truth, sensor_index: IndexArray, value: FloatArray
-) -> ReferenceEstimate:
-    return estimate_reference(
-        grid,
-        sensors,
-        truth.is_closed,
-        sensor_index,
-        value,
-        is_energized=truth.is_energized,
-        initial_voltage=get_true_voltages(truth),
-    )
-
-
 class SampleEvaluation:
     """Construction solves the reference, which takes seconds on a large grid and mostly releases the GIL."""
 
@@ -89,6 +73,7 @@ class SampleEvaluation:
         readings = field.get_reference_readings(sample.as_of_us, sample.received_at_us)
         self.readings = select_rows(readings, self._sensors.kind[readings.sensor_index] < SensorKind.BREAKER)
         """The reference's."""
+        self._statuses = select_rows(readings, self._sensors.kind[readings.sensor_index] == SensorKind.BREAKER)
         self.delivered, self._is_corrupt, _ = field.get_delivered_readings(sample.as_of_us, sample.received_at_us)
         self._is_analog = self._sensors.kind[self.delivered.sensor_index] < SensorKind.BREAKER
         self.reference = self._estimate(self.readings.sensor_index, self.readings.value)
@@ -100,8 +85,17 @@ class SampleEvaluation:
         self._is_in_limit = (self.reference.sigma <= SIGMA_LIMITS[self._kind]) & ~self.reference.needs_current
         self._error = self._compute_errors(self._value)
 
-    def _estimate(self, sensor_index: IndexArray, value: FloatArray) -> ReferenceEstimate:
-        return _estimate_on_topology(self._grid, self._sensors, self._true_state, sensor_index, value)
+    def _estimate(self, sensor_index: IndexArray, value: FloatArray, grid: Grid | None = None) -> ReferenceEstimate:
+        truth = self._true_state
+        return estimate_reference(
+            grid or self._grid,
+            self._sensors,
+            truth.is_closed,
+            sensor_index,
+            value,
+            is_energized=truth.is_energized,
+            initial_voltage=get_true_voltages(truth),
+        )
 
     def find_invented_values(self) -> BoolArray:
         """Return the inferred values that the system's sensors do not determine at the true state.
@@ -113,35 +107,30 @@ class SampleEvaluation:
         is_invented: BoolArray = (self._label == Label.INFERRED) & np.isnan(self.reference.value)
         # The angle of a de-energized bus has no true value; the check of energization covers that case.
         is_invented &= np.isfinite(self._truth)
-        used = np.union1d(self.delivered.sensor_index[self._is_analog], self.readings.sensor_index)
-        buses = replace(self._grid.buses, is_zero_injection=self._field.system.grid.buses.is_zero_injection)
-        grid, rows = replace(self._grid, buses=buses), get_sensor_rows(self._grid, self._sensors, used)
-        for truth in self._generate_reported_truths() if is_invented.any() else ():
-            true_value = get_true_quantities(grid, truth)[rows]
-            is_invented &= np.isnan(_estimate_on_topology(grid, self._sensors, truth, used, true_value).value)
-            if not is_invented.any():
-                break
+        if is_invented.any():
+            is_invented &= ~(self._find_reported_zeros() & (self._value == 0))
+        if is_invented.any():
+            used = np.union1d(self.delivered.sensor_index[self._is_analog], self.readings.sensor_index)
+            true_value = self._truth[get_sensor_rows(self._grid, self._sensors, used)]
+            buses = replace(self._grid.buses, is_zero_injection=self._field.system.grid.buses.is_zero_injection)
+            is_invented &= np.isnan(self._estimate(used, true_value, replace(self._grid, buses=buses)).value)
         return is_invented
 
-    def _generate_reported_truths(self) -> Iterator[Truth]:
-        """Yield the true state, and that before each operation whose report had not arrived, newest first.
+    def _find_reported_zeros(self) -> BoolArray:
+        """Return the quantities that are 0 if each fresh, correct open status holds, although its breaker has closed.
 
-        Until then, the breaker's earlier report is a fresh and correct reading, from which values may be inferred.
+        An island is then de-energized if it has no live voltage reading, and either a zero one or no source.
         """
-        yield self._true_state
-        field, positions = self._field, self._true_state.breaker_positions
-        is_status = self._sensors.kind[self.delivered.sensor_index] == SensorKind.BREAKER
-        statuses = select_rows(self.delivered, is_status & ~self._is_corrupt)
-        breakers = field.system.sensor_target_index[statuses.sensor_index]
-        breakers = breakers[statuses.value != positions[breakers]]
-        ages_us = self.sample.as_of_us - field.flow_times_us
-        for time_us in field.flow_times_us[(ages_us >= 0) & (ages_us <= MAX_READING_AGE_US)][::-1].tolist():
-            if len(breakers) == 0:
-                return
-            truth = field.get_truth(time_us - 1)
-            if (has_operated := truth.breaker_positions[breakers] != positions[breakers]).any():
-                breakers = breakers[~has_operated]
-                yield truth
+        system, grid, is_closed = self._field.system, self._grid, self._true_state.is_closed.copy()
+        breakers = system.sensor_target_index[self._statuses.sensor_index[self._statuses.value == Position.OPEN]]
+        is_closed[system.breakers.branch_index[breakers], system.breakers.side[breakers]] = False
+        island = find_components(grid, is_closed[:, 0] & is_closed[:, 1])
+        voltages = select_rows(self.readings, self._sensors.kind[self.readings.sensor_index] == SensorKind.VOLTAGE_PU)
+        read_islands = island[self._sensors.element_index[voltages.sensor_index]]
+        is_dead = np.isin(island, read_islands) | ~find_supplied_buses(grid, island)
+        is_dead &= ~np.isin(island, read_islands[voltages.value > MIN_ENERGIZED_VOLTAGE_PU])
+        is_idle = is_dead[get_end_buses(grid)] | ~is_closed
+        return np.asarray(flatten_tables(grid, is_dead[:, None], is_idle.repeat(2, axis=1)) == 1)
 
     def _exempt_undetectable_biases(self) -> None:
         """Solve again with the undetectably biased readings that the system had, and exempt the values that move."""
