@@ -77,5 +77,27 @@ are undecidable by their twins, and 460680 remains. Several of the first 304 wer
   It counts these trips because other faults are near, and a twin may have no other fault.
 - **Instance 460680.** The checker exempts its wrong position, but not the voltage that is inferred through it. An unrelated load that the model lacks rules out a twin.
 - **Instance 720053.** Its breaker is wrong for 6.3 s. Its best twin misses one reading by 3.01 sigma, just beyond the limit of 3.
-- **Slow flushes on a meshed grid.** In instance 460330, whose telemetry is correct, dozens of breakers are unknown for seconds, and the coverage is 66%, as before these changes. The cause was not traced.
+- **Slow flushes on a meshed grid.** In instance 460330, whose telemetry is correct, dozens of breakers are unknown for seconds, and the coverage is 66%, as before these changes. [The cause](#independent-test) is a rule for late statuses.
 - **Late searches.** A search takes 63 solves on average, and no kind of hypothesis dominates them.
+
+## Independent test
+
+**The checker had gained an exemption.** For [a restored bus](benchmark-violations.md), it accepted any inferred value that the whole true state before an undelivered operation
+determined. So one undelivered status anywhere also reverted every later, delivered operation; the published number was not compared; and live voltage readings did not count.
+`test_invented_values.py` plants these three errors, and all had passed. Now only an exact 0 is accepted, at an end or in an island that fresh, correct open statuses
+cut off and in which no delivered voltage is live. That is the definition of `inferred`. Any other value is judged on the true topology, as in release 0.4.0.
+
+**A failover forgot an unchecked step.** A critical sensor that doubles from 40 to 80 MW gets a sigma of 10 MW. After a move of its area, 0.1 to 15 s later, the sigma was 0.4 MW,
+and the value false for good. A checkpoint now lists each reading whose latest step exceeds 10 sigma and would leave no outlier as an error, and the adopting worker searches.
+Listing every large step would record most readings of a storm. 30 failovers after steps of sensors on the ring had no false value for over 1 s, even before.
+
+**Buses without sensors (E31, open).** Of 72 operations before one to three such buses, in 1 to 10 areas, 8 left a wrong energization for over 2.5 s, and at most 3.5 s. Each has a silent gateway
+and a border between two such buses, which then support each other. Refusing that support would withhold every idle bus without a sensor beyond a border. An exact answer needs
+the paths' ages in the exchange of islands.
+
+**Instance 460330.** `_select_reports` voids a status if its gateway is late and a change has made a reading of its bus obsolete. "Late" there means over 20 ms behind the as-of time,
+which holds for about 95% of the punctual gateways that flush every 2 s. A step of 300 MW makes readings obsolete all over this meshed grid, and obsolete flows confirm no position.
+Without the rule, a mean of 15 of 420 breakers are unknown instead of 77, and the coverage meets its limit. The rule stays, because a trip since the last flush could be
+that change. It could be limited to the branches whose opening would explain the steps.
+
+60 held-out instances from seed 935000 had no wrong answer, and a coverage of 97.9%.

@@ -34,6 +34,17 @@ def test_the_sigmas_cover_the_step_of_an_unchecked_sensor_at_any_age():
     assert timeline.list_lasting_errors() == []
 
 
+@pytest.mark.parametrize("delay_s", [0.1, 1, 15])
+def test_the_sigmas_cover_the_step_of_an_unchecked_sensor_after_failovers(delay_s):
+    timeline = create_critical_timeline()
+    timeline.filters["s1"] = lambda value: 2 * value
+    timeline.advance(delay_s)
+    for duration_s in (0.1, 2, 3):
+        timeline.move_areas()
+        timeline.advance(duration_s)
+    assert timeline.list_lasting_errors() == []
+
+
 def test_a_step_stays_unconfirmed_until_its_search_has_ended(monkeypatch):
     timeline = create_critical_timeline()
     monkeypatch.setattr(timeline.estimator, "advance_deferred_search", lambda: False)

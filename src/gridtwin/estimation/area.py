@@ -216,7 +216,8 @@ class Area:
             self.final_checks.load_status_doubts(checkpoint, keys and keys.breakers)
             self._reject_rows(np.flatnonzero(self.tables.facts["is_transformed"]).astype(np.int32))
             suspected_buses = self.explainer.hidden_openings.list_suspected_buses(self._adopted[1])
-            if self.tables.branches["plausible"].any() or len(suspected_buses):
+            has_step = self.tables.facts["step_size"].any()
+            if self.tables.branches["plausible"].any() or len(suspected_buses) or has_step:
                 self.explainer.request_handover()
 
     def _reject_rows(self, rows: IndexArray) -> None:

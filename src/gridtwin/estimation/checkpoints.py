@@ -18,6 +18,7 @@ from gridtwin.errors import InvalidInputError
 from gridtwin.estimation.compilation import (
     compile_entry,
     compile_helper,
+    compile_inline,
     make_unsigned,
     widen_integer,
 )
@@ -27,7 +28,7 @@ from gridtwin.estimation.measurements.setting_changes import CHANGE_HISTORY_DTYP
 from gridtwin.estimation.network.layout import CLOSED, OPEN, UNREPORTED, Tables
 from gridtwin.estimation.network.operations import OperationHistory
 from gridtwin.estimation.network.reports import DOUBTED_DROP_MEMORY_US, has_dropped
-from gridtwin.estimation.parameters import MAX_CONFIRMATION_DELAY_US, STEP_MEMORY_US
+from gridtwin.estimation.parameters import MAX_CONFIRMATION_DELAY_US, MIN_LONE_STEP_SIGMAS, SENSOR_COST, STEP_MEMORY_US
 from gridtwin.model.catalog import get_sensor_keys, list_element_keys
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.state import Label, State
@@ -83,7 +84,7 @@ _FACT_FIELDS = [
     *((name, "?") for name in ("is_repeated", "is_transformed", "is_misscaled")),
 ]
 _QUANTITY_DTYPE = np.dtype([("key", "<i8"), ("is_frozen", "?"), *_FACT_FIELDS])
-"""For a reading that is transformed, of a failed gateway, or of a flow that has just ended."""
+"""For a reading that is transformed, of a failed gateway, of a flow that has just ended, or with an unchecked step."""
 _SETTING_DTYPE = np.dtype([("key", "<i8"), ("position", "<f4")])
 """A setting without a record has reported the model's position."""
 _CHANGE_FIELDS = [
@@ -364,19 +365,28 @@ def _write_buses(codec: CheckpointCodec, history: RecordArray) -> tuple[int, flo
     return count, rate
 
 
+@compile_inline
+def _has_unchecked_step(tables: Tables, index: int) -> bool:
+    """Return whether the latest step of row `index` is large, and a sensor error of its size would leave no outlier."""
+    fact, row = tables.facts[index], tables.rows[index]
+    is_large = (fact.step_size**2 > MIN_LONE_STEP_SIGMAS**2 * fact.variance) & (row.weight > 0)
+    return bool(is_large & (fact.step_size**2 * (1 - row.weight * row.variance) < SENSOR_COST * fact.variance))
+
+
 @compile_helper
 def _write_quantities(codec: CheckpointCodec, failures: FailureDetector, as_of_us: int) -> int:
     tables, count, has_record = codec._tables, 0, False
     for has_failed in failures.has_failed:
         has_record |= has_failed
     for index in range(2 * tables.link_start):
-        has_record |= tables.facts[index].is_transformed
+        has_record |= tables.facts[index].is_transformed | _has_unchecked_step(tables, index)
     for index in range(len(tables.ends)):
         has_record |= has_dropped(tables, index, as_of_us - DOUBTED_DROP_MEMORY_US)
     for index in range(len(codec._quantity_map) if has_record else 0):
         row, gateway = make_unsigned(codec._quantity_map[index].row), make_unsigned(codec._quantity_map[index].gateway)
         fact = tables.facts[row]
         is_listed = fact.is_transformed or failures.has_failed[gateway]
+        is_listed |= row < 2 * tables.link_start and _has_unchecked_step(tables, widen_integer(row))
         is_recent = fact.step_time_us > as_of_us - DOUBTED_DROP_MEMORY_US
         if is_recent and 2 * tables.flow_start <= row < 2 * tables.current_start and row % 2 == 0:
             end_index = widen_integer(row) // 2 - tables.flow_start
