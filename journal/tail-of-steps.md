@@ -18,6 +18,7 @@ that solve, and then for its own frames. Even a step 5 ms behind another got an 
   The limit was two at first; three of the six slowest steps of the full storm at `553eb282` then started only at the end of the previous solve.
 
 In the simulation, with frames of 40 ms and solves of 80, the slower of two steps now waits at most 5, 30, 40 and 0 ms for distances of 5, 30, 60 and 120 ms.
+At 30 ms it waits up to 50 if it is detected too late to be merged.
 
 | Rejected | Why |
 |---|---|
@@ -112,6 +113,22 @@ One run each on a quiet machine. Other work changed the estimator, the log and t
 
 The cancellation, the lead and the limit of five came after the last row. **The target of 250 ms is missed.** The last flush leaves its gateway on time, and reaches the followers 26 ms later (60 at p90):
 the shard's writer is now the longest single wait. A step behind other steps still waits for their solves, so the tail also follows the estimator's time.
+
+## Under faults
+
+An independent, model-run test, with TLS on four busy cores:
+
+| Tried | Result |
+|---|---|
+| `faults.toml` with 2,000 buses, four workers and all 21 faults | No violation and no lasting loss of areas. The machine was overloaded, so the times were missed (gaps of up to 3 s). |
+| A worker's packets to either of two shards dropped, with a crew report in force | No gap over 0.45 s, and the report stayed applied. During the partition, contradicting readings overruled it and a new one applied. Without the relaying worker, the area was unknown. |
+
+Reading the code and simulating it found two defects, which are fixed:
+
+- **A worker whose shards had all failed never regained them while frames took over 0.55 s.** Its probes' timeout followed the latency of its healthy shards, and it had none.
+  Its whole share stayed unknown; a worker with a single shard got there by any sudden slowdown. Such probes now run for up to 3 s, beside newer ones, and the first answer sets the latency.
+  A longer timeout alone would have delayed the recovery from a partition.
+- **A worker without any frames did not cancel the previous attempt**, and waited for boundary messages of workers that had. So while a shard was lost, steps got a healthy worker quarantined.
 
 ## Without readings
 

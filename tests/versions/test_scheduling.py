@@ -177,8 +177,12 @@ def test_a_step_fetches_its_frames_while_a_periodic_attempt_is_being_solved():
     assert {len(manifest.parts) for time_s, manifest in world.commits if time_s > 2} == {len(WORKERS)}
 
 
-@pytest.mark.parametrize(("distance_s", "max_wait_s"), [(0.005, 0.005), (0.03, 0.03), (0.06, 0.04), (0.12, 0.0)])
-def test_a_step_right_after_another_waits_for_at_most_half_a_solve(distance_s, max_wait_s):
+@pytest.mark.parametrize(
+    ("distance_s", "detection_s", "max_wait_s"),
+    [(0.005, 0.015, 0.005), (0.03, 0.005, 0.03), (0.03, 0.015, 0.05), (0.06, 0.015, 0.04), (0.12, 0.015, 0.0)],
+)
+def test_a_step_right_after_another_waits_for_only_part_of_a_solve(distance_s, detection_s, max_wait_s):
+    """A step that is detected after the previous step's attempt has started waits for the rest of that solve."""
     frame_delay_s, solve_duration_s, step_times_us = 0.04, 0.08, []
 
     async def run_scenario(world):
@@ -189,7 +193,7 @@ def test_a_step_right_after_another_waits_for_at_most_half_a_solve(distance_s, m
         for _ in range(30):
             for pause_s in (distance_s, world.generator.uniform(0.7, 0.9)):
                 step_times_us.append(world.get_clock_us())
-                world.loop.call_later(0.005, lambda time_us=step_times_us[-1]: world.step_times_us.append(time_us))
+                world.loop.call_later(detection_s, lambda item=step_times_us[-1]: world.step_times_us.append(item))
                 await asyncio.sleep(pause_s)
 
     world = run_simulation(run_scenario, 0)
@@ -208,6 +212,22 @@ def test_a_step_cancels_a_periodic_attempt_that_would_delay_it():
     assert delay_s < LAG_US / 1e6 + 0.02 + 0.28 + 0.04
     assert get_max_gap_s(world, 2) < 0.62
     assert not [event for event in events if event["event"] in ("attempt_failed", "worker_quarantined")]
+
+
+def test_a_worker_whose_only_shard_is_lost_joins_the_cancellation_of_an_attempt(monkeypatch):
+    for module in ("simulation", "test_protocol_simulation"):
+        monkeypatch.setattr(f"tests.versions.{module}.AREA_COUNT", len(WORKERS))
+
+    def configure_world(world):
+        set_watermark(world, lambda clock_us: clock_us - LAG_US)
+        world.frame_delay_s = 0.02
+        world.get_delay_s = lambda as_of_us: world.generator.uniform(0.2, 0.25)
+        world.loop.call_later(1, world.lost_shards.add, 1)
+
+    with structlog.testing.capture_logs() as events:
+        world, _ = simulate_steps(configure_world, 15, (1.0, 1.3))
+    assert not [event for event in events if event["event"] in ("attempt_failed", "worker_quarantined")]
+    assert get_max_gap_s(world, 3) < 0.62
 
 
 def test_attempts_do_not_overlap_while_steps_never_cease():

@@ -38,9 +38,10 @@ class FrameFetcher:
         """After a move of areas, by shard, what its next cut must contain. An attempt fails without such a cut."""
         self._failed_shards: set[int] = set()
         self._latency_s = 0.0
-        """Of the slowest shard that supplied frames for the previous attempt."""
+        """Of the slowest shard that supplied frames for the previous attempt; without any, of a probe since then."""
         self._errors: dict[int, str] = {}
-        self._probes: dict[int, _Request] = {}
+        self._probes: dict[int, tuple[_Request, float]] = {}
+        """By shard, the newest request and its start time. Attempts do not wait for that of a failed shard."""
 
     def start_generation(self, base_cuts: VersionCuts, areas: Sequence[int]) -> dict[int, bytes]:
         """Return the `previous_cuts` of the generation's first attempt."""
@@ -68,16 +69,20 @@ class FrameFetcher:
         for area in previous_cuts:
             shard_areas[self.area_shards[area]].append(area)
         requests, timeout_s = {}, _scale_timeout_s(self._latency_s)
+        start_s = asyncio.get_running_loop().time()
+        # Without a healthy shard the usual latency is unknown, so a probe may outlast the start of the next one.
+        probe_timeout_s = MAX_FRAME_TIMEOUT_S if self._failed_shards.issuperset(shard_areas) else timeout_s
         for shard, areas in shard_areas.items():
-            if shard in self._failed_shards and not is_first and not self._probes[shard].done():
-                continue
+            if shard in self._failed_shards and not is_first:
+                probe, probed_at_s = self._probes[shard]
+                if not probe.done() and start_s < probed_at_s + timeout_s:
+                    continue
             distinct_cuts = sorted(
                 {*(previous_cuts[area] for area in areas), *self._required_cuts.get(shard, ())} - {b""}
             )
-            max_timeout_s = timeout_s if shard in self._failed_shards else MAX_FRAME_TIMEOUT_S
+            max_timeout_s = probe_timeout_s if shard in self._failed_shards else MAX_FRAME_TIMEOUT_S
             task = asyncio.create_task(self._fetch_shard(shard, areas, attempt, distinct_cuts, max_timeout_s))
-            requests[shard] = self._probes[shard] = task
-        start_s = asyncio.get_running_loop().time()
+            requests[shard], self._probes[shard] = task, (task, start_s)
         suspect = [task for shard, task in requests.items() if shard in self._failed_shards]
         healthy = {task: shard for shard, task in requests.items() if shard not in self._failed_shards}
         if suspect:
@@ -86,7 +91,8 @@ class FrameFetcher:
         async def handle_reply(shard: int, frames: list[Frame]) -> None:
             await handle_frames(dict(zip(shard_areas[shard], frames, strict=True)))
 
-        await self._wait_for_shards(healthy, start_s, report_delay, handle_reply)
+        if healthy:
+            await self._wait_for_shards(healthy, start_s, report_delay, handle_reply)
         frames: dict[int, Frame | None] = dict.fromkeys(previous_cuts)
         cuts = dict(previous_cuts)
         for shard, task in requests.items():
@@ -143,12 +149,14 @@ class FrameFetcher:
     async def _fetch_shard(
         self, shard: int, areas: list[int], attempt: RunAttempt, previous_cuts: list[bytes], timeout_s: float
     ) -> tuple[list[Frame], bytes] | None:
-        lead_us = None if shard in self._failed_shards else attempt.lead_us
+        is_probe = shard in self._failed_shards
+        lead_us = None if is_probe else attempt.lead_us
         if lead_us is not None and shard in attempt.late_shards:
             await asyncio.sleep(lead_us / 1e6)  # Its punctual gateways report as those of the other shards do.
             lead_us = None
         get_time_s = asyncio.get_running_loop().time
-        deadline_s = get_time_s() + timeout_s
+        start_s = get_time_s()
+        deadline_s = start_s + timeout_s
         while True:
             try:
                 reply = await self._client.fetch_frames(
@@ -161,12 +169,16 @@ class FrameFetcher:
                     lead_us,
                 )
             except UnavailableError as error:
+                if self._probes[shard][0] is not asyncio.current_task():
+                    return None  # A newer request decides whether the shard has failed.
                 self._errors[shard] = str(error)
                 if get_time_s() + RETRY_DELAY_S < deadline_s:
                     await asyncio.sleep(RETRY_DELAY_S)
                     continue
                 self._record_failure(shard)
                 return None
+            if is_probe and timeout_s == MAX_FRAME_TIMEOUT_S:
+                self._latency_s = max(self._latency_s, get_time_s() - start_s)
             self._failed_shards.discard(shard)
             self._errors.pop(shard, None)
             return reply.frames, reply.cut
