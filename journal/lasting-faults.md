@@ -89,7 +89,7 @@ cut off and in which no delivered voltage is live. That is the definition of `in
 
 **A failover forgot an unchecked step.** A critical sensor that doubles from 40 to 80 MW gets a sigma of 10 MW. After a move of its area, 0.1 to 15 s later, the sigma was 0.4 MW,
 and the value false for good. A checkpoint now lists each reading whose latest step exceeds 10 sigma and would leave no outlier as an error, and the adopting worker searches.
-Listing every large step would record most readings of a storm. 30 failovers after steps of sensors on the ring had no false value for over 1 s, even before.
+In a replay of the storm, an area has 0.008 such records on average, and at most 3. 30 failovers after steps of sensors on the ring had no false value for over 1 s, even before.
 
 **Buses without sensors (E31, open).** Of 72 operations before one to three such buses, in 1 to 10 areas, 8 left a wrong energization for over 2.5 s, and at most 3.5 s. Each has a silent gateway
 and a border between two such buses, which then support each other. Refusing that support would withhold every idle bus without a sensor beyond a border. An exact answer needs
