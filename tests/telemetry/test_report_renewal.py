@@ -16,6 +16,8 @@ DAY_US = 86_400_000_000
 
 
 class RecordingCluster(Cluster):
+    is_partner_behind = False
+
     def __init__(self):
         system = create_substations("double_busbar", "case30")
         super().__init__(remove_statuses(system, [find_loaded_coupler(system)]))
@@ -46,9 +48,15 @@ class RecordingCluster(Cluster):
         for _ in range(2 * day_count):
             self.now_us += DAY_US // 2
             rows.append(self.restart_log().select_active_rows(self.now_us)[["created_at_us", "position"]].tolist())
-            await self.create_writer().renew_reports()
-            await self.create_writer().renew_reports()
+            for writer in (self.create_writer(), self.create_writer()):
+                await writer.renew_reports()
+                await writer.renew_replacements(self.is_partner_behind)
         return rows
+
+    def copy_records(self, partner):
+        since_us = self.now_us - MAX_OVERRIDE_DURATION_US
+        self.records += [item for item in partner.records if item.created_at_us > since_us and item not in self.records]
+        self.is_partner_behind = False
 
 
 @pytest.fixture
@@ -71,6 +79,58 @@ async def test_withdrawal_that_arrives_days_late_replaces_the_renewals_made_mean
     await cluster.run_days(3)
     cluster.records.append(withdrawal)
     assert await cluster.run_days(10) == [[]] * 20
+
+
+async def create_partitioned_pair(duration_days=0):
+    """Return north and south. Only north has replaced their report, with a record that lasts `duration_days`."""
+    north, south = RecordingCluster(), RecordingCluster()
+    for centre in (north, south):
+        await centre.write_override(centre.report)
+        await centre.run_days(5)
+        centre.now_us += DAY_US // 4
+        centre.is_partner_behind = True
+    record = create_withdrawal(north.report, "bob", "operated", north.now_us)
+    if duration_days:
+        record = replace(record, position="closed", expires_at_us=north.now_us + duration_days * DAY_US)
+    await north.write_override(record, north.report.created_at_us)
+    return north, south
+
+
+async def assert_no_report_after_partition(north, south):
+    north.copy_records(south)
+    south.copy_records(north)
+    for centre in (north, south):
+        assert await centre.run_days(12) == [[]] * 24
+        assert centre.restart_log().list_records() == []
+
+
+@pytest.mark.parametrize(("partition_days", "duration_days"), [(5, 0), (8, 0), (30, 0), (8, 1), (8, 7), (30, 7)])
+async def test_replaced_report_does_not_return_after_a_long_partition(partition_days, duration_days):
+    """O41."""
+    north, south = await create_partitioned_pair(duration_days)
+    rows, applied_count = await north.run_days(partition_days), max(2 * duration_days - 1, 0)
+    assert [len(items) for items in rows] == [1] * applied_count + [0] * (len(rows) - applied_count)
+    assert all(await south.run_days(partition_days))
+    await assert_no_report_after_partition(north, south)
+
+
+@pytest.mark.parametrize("outage_days", [6, pytest.param(8, marks=pytest.mark.xfail(strict=True, reason="O42"))])
+async def test_withdrawn_report_does_not_return_after_an_outage_of_the_withdrawing_centre(outage_days):
+    north, south = await create_partitioned_pair()
+    await south.run_days(outage_days)
+    north.now_us = south.now_us
+    await assert_no_report_after_partition(north, south)
+
+
+async def test_renewed_withdrawal_does_not_replace_a_later_report_of_the_partner():
+    north, south = await create_partitioned_pair()
+    await south.run_days(1)
+    times_us = {"created_at_us": south.now_us, "expires_at_us": south.now_us + MAX_OVERRIDE_DURATION_US}
+    await south.write_override(report := replace(south.report, **times_us), south.report.created_at_us)
+    await south.run_days(11)
+    await north.run_days(12)
+    north.copy_records(south)
+    assert await north.run_days(10) == [[(report.created_at_us, Position.OPEN)]] * 20
 
 
 async def test_no_renewal_replaces_a_later_entry(cluster):

@@ -18,7 +18,9 @@ async def renew_crew_reports(services: Services) -> None:
     while True:
         await asyncio.sleep(delay_s)
         try:
-            await (await services.find_model()).overrides.renew_reports()
+            writer, pairing = (await services.find_model()).overrides, services.pairs.pairing
+            await writer.renew_reports()
+            await writer.renew_replacements(pairing is not None and not await pairing.overrides.wait_until_copied())
             delay_s = CHECK_INTERVAL_S
         except (GridtwinError, TimeoutError) as error:
             logger.warning("crew_report_renewal_failed", error=str(error))

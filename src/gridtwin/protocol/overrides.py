@@ -77,11 +77,16 @@ class Override(msgspec.Struct, frozen=True):
     is_until_withdrawn: bool | msgspec.UnsetType = msgspec.UNSET
     """True for a crew report that the cluster renews before it expires."""
     first_created_at_us: int | msgspec.UnsetType = msgspec.UNSET
-    """In a renewal, which is the same report with later times: the `created_at_us` of its first record."""
+    """In a renewal, which is the same report with later times, or a tombstone: the first record's `created_at_us`."""
 
     @property
     def entered_at_us(self) -> int:
         return min(self.first_created_at_us or self.created_at_us, self.created_at_us)
+
+    @property
+    def is_tombstone(self) -> bool:
+        """It never applies, and replaces what its first record replaced, after that has left the log's 7 days."""
+        return self.entered_at_us < self.created_at_us == self.expires_at_us
 
 
 def validate_override(system: System, override: Override) -> None:
@@ -135,11 +140,14 @@ def create_withdrawal(override: Override, author: str, reason: str, time_us: int
 
 
 def create_renewal(override: Override, now_us: int) -> Override | None:
-    """Return the next record of a report that lasts until it is withdrawn, if that is due. Every node gets the same."""
+    """Return the next record, if due: a tombstone unless `override` lasts until withdrawn. Every node gets the same."""
     count = (now_us - RENEWAL_LAG_US - override.created_at_us) // RENEWAL_INTERVAL_US
-    if override.is_until_withdrawn is not True or count < 1:
+    if count < 1:
         return None
     time_us = override.created_at_us + count * RENEWAL_INTERVAL_US
+    if override.is_until_withdrawn is not True:
+        withdrawal = create_withdrawal(override, override.author, override.reason, time_us)
+        return msgspec.structs.replace(withdrawal, first_created_at_us=override.entered_at_us)
     return msgspec.structs.replace(
         override,
         created_at_us=time_us,
@@ -172,9 +180,9 @@ def _is_newer(override: Override, other: Override | None) -> bool:
     """A total order, so that the order of arrival does not matter. A renewal precedes whatever was entered later."""
     if other is None:
         return True
-    times_us, other_times_us = ((item.entered_at_us, item.created_at_us) for item in (override, other))
-    if times_us != other_times_us:
-        return times_us > other_times_us
+    rank, other_rank = ((item.entered_at_us, not item.is_tombstone, item.created_at_us) for item in (override, other))
+    if rank != other_rank:
+        return rank > other_rank
     original, other_original = get_original(override), get_original(other)
     if original == other_original:
         return _get_copy_rank(override) < _get_copy_rank(other)
