@@ -75,7 +75,8 @@ class View:
             str(key): [PortableOverride("cb", "breaker", item.sensor_index, "from", item) for item in items]
             for key, items in buckets.records.items()
         }
-        return OverridesReply({str(key): digest for key, digest in buckets.digests.items()}, records)
+        digests = {str(key): digest for key, digest in buckets.digests.items()}
+        return OverridesReply(digests, records, self._centre.get_time_us())
 
     def has_sensor(self, record):
         return record.element_id < self._sensor_count
@@ -264,3 +265,33 @@ def test_a_cancelled_record_from_a_wrong_clock_does_not_block_the_copy():
     with contextlib.closing(VirtualLoop()) as loop:
         loop.run_until_complete(run())
         loop.cancel_tasks()
+
+
+@pytest.mark.parametrize("clock_offset_s", [120.0, -120.0])
+def test_both_centres_warn_while_their_clocks_differ(clock_offset_s):
+    """A withdrawal at the centre with the earlier clock would precede the report that it withdraws."""
+
+    async def run():
+        world = World(0)
+        world.has_faults, (north, south) = False, world.centres
+        for centre in world.centres:
+            centre.restart_node(0)
+        for south.clock_offset_s in (clock_offset_s, 0.0):
+            await asyncio.sleep(5.0)
+            for centre in (north, south):
+                assert centre.nodes[0].is_confirmed("first", centre.get_time_us()) == (not south.clock_offset_s)
+                assert ("clock" in (centre.nodes[0].problem or "")) == bool(south.clock_offset_s)
+
+    with contextlib.closing(VirtualLoop()) as loop:
+        try:
+            loop.run_until_complete(run())
+        finally:
+            loop.cancel_tasks()
+
+
+@pytest.mark.xfail(strict=True, reason="O43")
+def test_a_withdrawal_replaces_an_earlier_report_of_a_centre_with_a_fast_clock():
+    index, lead_us = OverrideIndex(0), 120_000_000
+    index.add_override(Override("breaker_position", 0, "ada", "Seen", lead_us, HOUR_US, "open"))
+    index.add_override(Override("breaker_position", 0, "bob", "Left", MINUTE_US, MINUTE_US))
+    assert index.select_active(2 * lead_us) == []

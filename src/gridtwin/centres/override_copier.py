@@ -31,6 +31,8 @@ VISIBILITY_DELAY_US = 500_000
 """A version contains what its shard had acknowledged this long before its as-of time."""
 MAX_LEAD_US = 2_000_000
 """A record that is dated later waits, because it would block every write to its target."""
+MAX_CLOCK_OFFSET_US = 5_000_000
+"""Clocks that differ by more can reverse the order of two people's writes, so a pull then grants no lease."""
 FULL_PULL_INTERVAL_S = 600.0
 """It restores the records that this centre's log has lost."""
 MAX_CONCURRENT_APPEND_COUNT = 32
@@ -139,12 +141,15 @@ class OverrideCopier:
             self._model_hash, self._digests = view.model_hash, {}
             self._next_full_pull_s = started_s + FULL_PULL_INTERVAL_S
         reply = await self._partner.fetch_overrides(self._digests)
+        offset_us = reply.time_us - min(max(reply.time_us, started_us), self._get_time_us())
         problems = await self._store_records(view, [record for items in reply.records.values() for record in items])
         self._digests = {
             key: digest
             for key, digest in reply.digests.items()
             if problems.keys().isdisjoint(reply.records.get(key, ()))
         }
+        if abs(offset_us) > MAX_CLOCK_OFFSET_US:
+            raise UnavailableError(f"the partner's clock differs from this centre's by {offset_us / 1e6:+.0f} s")
         if problems:
             raise UnavailableError(next(iter(problems.values())))
         end_us = started_us + round(LEASE_DURATION_S * 1e6)

@@ -37,7 +37,8 @@ class LoggedOverrides:
 
     async def list_buckets(self, digests: dict[str, int], since_us: int = 0) -> OverridesReply:
         """An older record has expired, and so has every record that it replaced."""
-        since_us, reply = max(since_us, self._get_time_us() - MAX_OVERRIDE_DURATION_US), OverridesReply({}, {})
+        reply = OverridesReply({}, {}, self._get_time_us())
+        since_us = max(since_us, reply.time_us - MAX_OVERRIDE_DURATION_US)
 
         async def add_shard(shard: int) -> None:
             prefix = f"{self.model_hash[:16]}/{shard}/"  # A digest covers rows, whose meaning is the model's.

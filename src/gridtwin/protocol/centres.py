@@ -37,6 +37,8 @@ class OverridesReply(msgspec.Struct):
     """Of every bucket."""
     records: dict[str, list[PortableOverride]]
     """Of the buckets whose digests differ from the query's."""
+    time_us: int = 0
+    """The cluster time of the centre that answers."""
 
 
 class AlarmsReply(msgspec.Struct):
