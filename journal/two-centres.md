@@ -105,8 +105,10 @@ A time window instead of digests was rejected, because a paused node can append 
 **Overruled reports.** Each centre derives that from its own readings, and at first it was not copied. But a centre that returns copies a report within a second, and the readings that overruled it only
 after hours of replay. The partner now exports an overruled report as the marked copy that release 0.4.0 logged, which every reader still honours.
 
-**Renewals** of a report that lasts until it is withdrawn are ordered by their first entry, so none outranks a withdrawal at the other centre. After 7 days of partition that withdrawal has left the
-log's window, and the report returns (O41). Stopping renewals during the warning would cure it, but would expire every such report four days after the loss of a centre. Renewing the withdrawal would be the fix.
+**Renewals** of a report that lasts until it is withdrawn are ordered by their first entry, so none outranks a withdrawal at the other centre. But the withdrawal leaves the log's window after 7 days,
+and the partner's renewals outlasted it after any partition of over 3 days (O41). So the newest record of a hand-operated switch is renewed too, as a *tombstone*, while the partner does not confirm a copy or a
+replaced record would outlast it. A tombstone ranks just below its first record, so it also stands for a report with a duration, without ending it. Stopping renewals during the warning was rejected: it would
+expire every such report four days after the loss of a centre. A centre that does not run renews nothing (O42).
 
 ## Credentials
 
@@ -154,6 +156,19 @@ The check allows a version the 0.2 s by which a frame can trail its shard, as in
 have no spool, so `tests/centres/test_gateway_pair.py` and `test_clusters.py` cover that.
 
 Without traffic, on 10,000 buses, an API node took 0.053 cores while paired and 0.021 after `centre unpair`; each log node took 0.004 more. There, `model apply` took 8.8 s, and its copy 13.6 s more.
+
+## Independent test
+
+Two clusters with TLS on a small grid, with gateways, a proxy as the link, and offsets on the nodes' clocks.
+
+| Trial | Result |
+|---|---|
+| During a partition both centres write overrides and apply a model; one removes a sensor that the other suppresses | Both warned, then had the later model and the same overrides. The suppression did not return with the sensor. |
+| During a partition one centre withdraws overrides, and moves their gateway to another shard | **A withdrawn report and a suppression returned, without a warning.** A move copied only the overrides in force, and the partner offered the replaced ones again. In a pair it now copies withdrawals too. |
+| A gateway moves after a report's first renewal (found by reading; also in one cluster) | **The report ended.** The record under the old key lost its first time, and so outranked its own copy. It keeps that time now. |
+| South's clock is 120 s fast | **`centre status` succeeded at both, and south applied a report without the warning after north had withdrawn it.** A pull now grants no lease while the clocks differ by over 5 s. The order of such writes stays wrong (O43). |
+
+The console, alarms, credentials and the loss of a centre were not tried again. The feature's commits changed existing tests only to follow renamed classes and new signatures.
 
 ## Not built
 
