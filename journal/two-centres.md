@@ -166,6 +166,7 @@ Two clusters with TLS on a small grid, with gateways, a proxy as the link, and o
 | During a partition both centres write overrides and apply a model; one removes a sensor that the other suppresses | Both warned, then had the later model and the same overrides. The suppression did not return with the sensor. |
 | During a partition one centre withdraws overrides, and moves their gateway to another shard | **A withdrawn report and a suppression returned, without a warning.** A move copied only the overrides in force, and the partner offered the replaced ones again. In a pair it now copies withdrawals too. |
 | A gateway moves after a report's first renewal (found by reading; also in one cluster) | **The report ended.** The record under the old key lost its first time, and so outranked its own copy. It keeps that time now. |
+| North withdraws a report without a duration during a partition; both centres restart with clocks 6.2, then 9.2 days later | With tombstones: south listed the report with the warning, and neither centre listed it once the link returned. |
 | South's clock is 120 s fast | **`centre status` succeeded at both, and south applied a report without the warning after north had withdrawn it.** A pull now grants no lease while the clocks differ by over 5 s. The order of such writes stays wrong (O43). |
 
 The console, alarms, credentials and the loss of a centre were not tried again. The feature's commits changed existing tests only to follow renamed classes and new signatures.
