@@ -1,10 +1,15 @@
+import asyncio
+
 import pytest
 
 from gridtwin.cluster.placement import parse_host
-from gridtwin.log.membership import Membership, NodeRecord
+from gridtwin.log.administration import wait_until_replaced
+from gridtwin.log.membership import NODE_PREFIX, Membership, NodeRecord
 from gridtwin.log.reconfiguration import rank_spares
+from gridtwin.log.segment import RECORD_VERSION
+from gridtwin.log.status import GetLogStatus
 from gridtwin.runtime.config import NodeConfig
-from tests.log.harness import LogCluster, wait_until
+from tests.log.harness import TIMEOUT_S, LogCluster, wait_until
 from tests.log.test_recovery import append_until, has_members
 
 
@@ -53,3 +58,25 @@ async def test_a_lost_site_is_replaced_within_the_others_and_gets_its_replica_ba
         await cluster.wait_until_replicated("a0", "b0", "c0")
         await cluster.stop("b0", "s0")
         assert payloads <= set(await cluster.read_payloads("a0"))
+
+
+async def test_a_spare_of_an_earlier_release_joins_no_shard_that_packs_its_entries(tmp_path):
+    """It would get no entries, and keep a usable spare out."""
+    async with LogCluster(tmp_path, spare_count=2, replace_after_s=2.0) as cluster:
+        instance_id = cluster.services["s0"].get_status().spare_instance_id
+        cluster._servers["s0"].register(GetLogStatus, lambda _: {"state": "spare", "spare_instance_id": instance_id})
+        await wait_until(lambda: all(cluster[name].stored_record_version == RECORD_VERSION for name in ("b0", "c0")))
+        await cluster.stop("a0")
+        await append_until(cluster, "b0", lambda: cluster["b0"].core.membership.epoch == 2)
+        assert set(cluster["b0"].core.membership.names) == {"b0", "c0", "s1"}
+
+
+async def test_a_member_without_a_record_counts_as_replaced_only_once_a_spare_serves(tmp_path):
+    """A node has no record if it has never run, or was down while the metadata store was restored."""
+    async with LogCluster(tmp_path, spare_count=1, replace_after_s=2.0) as cluster:
+        await cluster.stop("a0")
+        if (stored := await cluster.metadata.get(NODE_PREFIX + "a0")) is not None:
+            await cluster.metadata.compare_and_swap(NODE_PREFIX + "a0", stored.revision, None)
+        replacement = wait_until_replaced(cluster.metadata, cluster.config, cluster._pools["client"], "a0")
+        await asyncio.wait_for(replacement, TIMEOUT_S)
+        assert has_members(cluster, "s0", {"b0", "c0", "s0"})

@@ -60,6 +60,8 @@ class LogNodeStatus(msgspec.Struct):
     """Of a node that serves no shard now, the only one that it may join."""
     spare_instance_id: int | None = None
     """Random each time that the node becomes a spare."""
+    record_version: int = 0
+    """Of a spare, the newest format of records that it reads. Release 0.4.0 does not report it."""
 
     @property
     def absent_names(self) -> list[str]:
