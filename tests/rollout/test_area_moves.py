@@ -185,6 +185,8 @@ async def test_a_move_survives_a_kill_at_each_step(small_system, tmp_path):
                 for sensor_id in (kept_id, ended_id):
                     await client.suppress_sensor(sensor_id, reason="stuck", duration_s=3600)
                 await require_command("shards", "add", path)
+                # The added shard has not started, which must not stop the backups of the others.
+                await require_command("backup", path, tmp_path / "backup")
                 assert supervisor.start_added_shards() == ["log-2-0", "log-2-1", "log-2-2"]
                 await asyncio.to_thread(supervisor.wait_until_ready)
                 await observer.record_answers()

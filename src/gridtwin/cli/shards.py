@@ -61,7 +61,8 @@ def add_shards(
         typer.echo(
             f"Copy each directory in {output} over its host's. On a new host, run: gridtwin node DIRECTORY --host HOST"
         )
-    typer.echo("A running supervisor starts the nodes. Then give them areas with `gridtwin shards balance`")
+    typer.echo("A running supervisor starts the nodes; restart one that release 0.4.0 started, one host at a time.")
+    typer.echo("Then give them areas with `gridtwin shards balance`")
 
 
 def move_areas(
