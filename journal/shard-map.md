@@ -79,6 +79,24 @@ All runs have TLS. The first had a quiet machine of 32 vCPUs. The others shared 
 | With 1,500 buses, 400 gateways and 600,000 readings/s: 1 to 2 shards, no kills | No violation, 49 million readings, 0.67 s. The move took 29 s. |
 | Backups every 2 s across an added shard, an interrupted move, its cancellation while the target was down, and a whole move | The newest snapshot, and one from the middle of the move, were restored with the same answers. The restored move was then finished. |
 
+## An independent test
+
+A cluster of 0.4.0 on four loopback hosts (etcd, no TLS, 200 buses, 6,000 readings/s) was upgraded while it ran, and grew from two to four shards, with a backup every 15 s. Half of the gateways
+kept the client of 0.4.0, and all sent late readings for random earlier times. The moves included two commands at once, a cancellation while two replicas of the target were paused, a
+`model apply` during an interrupted move, kills of a worker, the sequencer and a replica, and a move back.
+
+One sensor's readings at half or more of the gateways, the checksums' counts, 312 breaker events and five suppressions matched what was sent. Ten sets of seven answers, one from 0.4.0, kept their bytes, also after a partial
+compaction, and seven of them after the restore of a snapshot from the middle of a move. That move was then finished. Moves without a fault had no gap over 1 s, except one of 5.5 s in which etcd timed out while
+a second cluster started on the same four cores. The faults were all around the move:
+
+| Found | Cause | Change |
+|---|---|---|
+| Copying an export over a host's directory killed a worker with SIGBUS | Nodes mapped `model/`, and `cp` truncates a file before it writes | Nodes map a copy in `_models/`. The upgrade steps omit `model/`, because nodes of 0.4.0 map it. |
+| A spare of 0.4.0 replaced a member, got no entries, and stayed `catching_up` | The choice of a spare ignored its format of records | A spare reports it, and a shard that packs skips an older one |
+| Every backup failed from `shards add` until the new nodes ran | A backup asked every shard | It omits an added shard that has never run |
+| `remove-host` dropped a member that had never run, and left its shard with two | A node without a record counted as replaced | The wait uses the membership |
+| The added nodes never started | `cluster restart` leaves the supervisor of 0.4.0 running | The command, the guide and the upgrade steps say to restart it |
+
 ## What remains
 
 - A shard cannot be removed, and a move frees no disk space.
