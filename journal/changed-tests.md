@@ -116,6 +116,10 @@ Q115's test allows the one late version that the manual states as a limit. Q113'
 | S25 `--object key` | It looks for `cluster.key` in clear in the backup | `archive/test_backup.py`: `test_a_damaged_file_is_restored_from_its_copy` |
 | N203 | It finds a digit by the former layout of `clock.json` | `ingest/test_spool_files.py`: `test_a_changed_digit_in_each_file_changes_no_reading` |
 | B6, only on an overloaded machine | A version under 5 s old passes for the log's restart, and the read is repeated for only 8 s. It got the retry signal of a starting node twice, and held in all three cases later. | None is needed |
+| S1 | Its gateway has no `proves_clock` and sends its first batch seconds after the Welcome, so the node [disconnects it once](../docs/gateways.md#clocks). It holds if it reconnects before the batch: all 25 reads are refused. | `log/test_silent_loss.py`: `test_survivors_that_may_lack_entries_refuse_reads_and_keep_the_absent_member` |
+| B10 | It waits 120 s for 800 versions, which take 160 s at the idle interval of 200 ms. It holds with a timeout of 400 s. | `archive/test_lost_versions.py`: `test_the_versions_before_a_lost_manifest_are_found_by_number_and_time` |
+| B13 | It waits for the compactor to block in `read` on descriptor 0, but jobs now arrive through a socket. It holds if it waits for `recvfrom`. | `compaction/test_lifecycle.py`: `test_a_compacted_file_that_one_disk_stores_wrongly_replaces_nothing` |
+| F2, both variants | It runs, but expects a busbar to be de-energized, and its breakers open, on the exact zeros and statuses of its own gateway. Those no longer prove an outage, and the neighbours' zero active power fits an energized bus too. The bus is `reported_dead`, the breakers are unknown, and no sensor is rejected. | `estimation/test_dead_buses.py`: `test_a_busbar_that_only_its_own_gateway_shows_open_is_reported_dead`, `test_an_outage_with_a_witness_is_known`; `alarms/test_conditions.py`: `test_bus_that_is_reported_dead_has_a_loss_of_supply_until_it_is_energized` |
 | `check_upgrade.py` | The restore of a backup of 0.4.0 needs `credentials confirm` | The same script with that command; `tests/compatibility` |
 
 ## Lasting faults in 0.5.0

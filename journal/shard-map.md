@@ -48,6 +48,21 @@ So raw readings and checksums split at B exactly, and any past frame has one sha
 - The step detector had no limits for the sensors of other areas, so every copied reading would have been a step. A table's translator now drops other areas.
 - An added shard stores no results. Otherwise every search for the newest manifest or audit record would wait for a shard that is listed but has not started.
 
+## A disk image from before a move (S41)
+
+A member confirms a move after saving its model, but an older disk image takes that back. Without the metadata store and the API nodes, such a node confirmed its epoch with its peers and
+acknowledged batches without a copy: `tests/rollout/test_old_disk_images.py` lost 20 of 20. By reading, the same could happen while the node loaded the newer model, if the store had been late for its start.
+
+Now a started node refuses gateways, overrides and copies until it has followed the store's head, or every peer has its model or an earlier one (`rollout/model_check.py`). The peers confirmed the move too,
+and the log needs the same nodes to confirm its epoch. A node that is behind keeps replicating and serving reads, and takes the model from the store or an API node.
+
+| Rejected, by reading | Why |
+|---|---|
+| Always wait for the store, as a spare does | A restarted node could not ingest during an outage of the store |
+| Delay the node's whole application | Reads need no current model |
+| Require equal hashes only | One replica that is behind would stop its restarted peers |
+| Put the model into `LogStatus` | The replication protocol would know of models, for a check that runs once |
+
 ## The first map
 
 Calculated for areas of equal load, with a front of ten times that load over a tenth of them, as the median of 300 positions. The peak is the busiest shard's load over the mean, for a front in one range of areas, and in four.
@@ -102,4 +117,4 @@ a second cluster started on the same four cores. The faults were all around the 
 - A shard cannot be removed, and a move frees no disk space.
 - Every later model change makes an area's former shards store its batches for about a second, and replay from before the active model needs those shards. So does a crew report in or beside the area.
 - Each move makes clients fetch the model twice, and history nodes build an estimator for each model that a query touches.
-- A log node that starts from an image older than the move, while the metadata store and the API nodes are unreachable, would acknowledge without a copy until it reaches one.
+- A starting log node believes a metadata store that answers. If that is an image from before the move too, the node's model is not checked against its peers'. That was not run.
