@@ -46,6 +46,7 @@ BATCH_HEADER = struct.Struct("<I28xq8xq")
 """The size, `reported_from_us` and `sent_at_us` of a batch."""
 MAX_FLUSH_AGE_US = 400_000
 SEARCH_FUNCTION = "gridtwin.estimation.estimator:Estimator.advance_deferred_search"
+STEERING_FUNCTION = "gridtwin.ingest.steering:GatewaySteering.steer_gateways"
 
 
 def find_as_of_time(arguments, options):
@@ -148,6 +149,20 @@ class Tracer:
         return call
 
 
+def trace_steering(function, path):
+    """Append a row to `path` for each load report of a log node."""
+    output = open(path, "a", buffering=1)  # noqa: SIM115
+
+    def call(steering, *arguments):
+        rounds = steering._round_count, steering._round_sum_s, steering._max_round_s
+        own = function(steering, *arguments)
+        row = time.time(), own.gateway_count, own.load, own.port_load, own.is_accepting, *rounds, time.thread_time()
+        output.write(json.dumps(row) + "\n")
+        return own
+
+    return call
+
+
 def trace_clients(path):
     from gridtwin.verification import checker
 
@@ -184,6 +199,7 @@ def install_tracer(directory, name):
     if role == "worker":
         replace_function(SEARCH_FUNCTION, tracer.count_searches)
     elif role == "log":
+        replace_function(STEERING_FUNCTION, functools.partial(trace_steering, path=path.replace(".jsonl", ".loads")))
         os.pwrite, os.pwritev = tracer.time_writes(os.pwrite), tracer.time_writes(os.pwritev)
         for function_path, name in FLUSH_HOOKS.items():
             replace_function(function_path, functools.partial(tracer.mark_flushes, name=name))

@@ -216,12 +216,29 @@ def print_figures(directory):
         print(line[:170])
 
 
+def print_loads(directory):
+    """Print each shard's division of gateways, and the medians and 90th percentiles of its writer's reports."""
+    print("shard: % of reports gathered, accepting | load, mean round")
+    for shard in sorted({path.stem.rpartition("-")[0] for path in directory.glob("*.loads") if path.stat().st_size}):
+        tables = [np.array(read_lines(path), float) for path in directory.glob(f"{shard}-*.loads")]
+        tables = [table for table in tables if len(table)]
+        writer = max(tables, key=lambda table: table[:, 1].sum())
+        if len(writer := writer[writer[:, 1] > 0]):
+            counts = sum(np.interp(writer[:, 0], table[:, 0], table[:, 1]) for table in tables)
+            fractions = np.mean([writer[:, 1] == counts, writer[:, 4]], axis=1)
+            columns = np.percentile([100 * writer[:, 2], 1e3 * writer[:, 6] / writer[:, 5]], (50, 90), axis=1)
+            print(f"{shard}:", format_row(100 * fractions), "|", format_row(columns.T.ravel()))
+
+
 def main():
-    directory, sections = Path(sys.argv[1]), sys.argv[2:] or ["samples", "steps", "parts", "phases", "disks", "figures"]
+    directory = Path(sys.argv[1])
+    sections = sys.argv[2:] or ["samples", "steps", "parts", "phases", "disks", "loads", "figures"]
     trace = Trace(directory) if set(sections) - {"figures"} and any(directory.glob("clients-*")) else None
     for section in sections:
         if section == "figures":
             print_figures(directory)
+        elif section == "loads":
+            print_loads(directory)
         elif trace is not None:
             getattr(trace, f"print_{section}")()
 

@@ -1,8 +1,21 @@
 """The rules by which gateways gather at one replica, on a model of three nodes' loads."""
 
+from types import SimpleNamespace
+from unittest.mock import Mock
+
 import pytest
 
-from gridtwin.ingest.balancing import BALANCING_INTERVAL_S, MAX_LOAD, MIN_LOAD_DIFFERENCE, LoadBalancer
+from gridtwin.ingest.balancing import (
+    BALANCING_INTERVAL_S,
+    MAX_LOAD,
+    MAX_MOVE_COUNT,
+    MIN_LOAD_DIFFERENCE,
+    STREAM_LOAD,
+    LoadBalancer,
+    MovePlan,
+)
+from gridtwin.ingest.steering import GatewaySteering
+from gridtwin.protocol.ingest import PortLoad
 
 NAMES = ["writer", "b", "c"]
 BASE_LOADS = {"writer": 0.1, "b": 0.25, "c": 0.25}
@@ -26,7 +39,7 @@ class ShardModel:
             self._now_s += BALANCING_INTERVAL_S
             for name in set(NAMES) - self.silent_names:
                 balancer, is_healthy = self._balancers[name], name not in self.unhealthy_names
-                port_load = self.counts[name] * self.gateway_load
+                port_load = self.counts[name] * self.gateway_load + STREAM_LOAD * bool(self.counts[name])
                 balancer.record_own_load(
                     self.get_load(name), port_load, self.counts[name], is_healthy, BALANCING_INTERVAL_S
                 )
@@ -90,6 +103,48 @@ def test_gateways_return_only_to_a_writer_that_has_been_healthy_for_a_while(faul
     assert model.advance_time(2) == 0
     model.advance_time(10)
     assert model.counts["writer"] == 1500
+
+
+def test_a_writer_keeps_its_gateways_after_a_stall_that_made_a_few_fail_over():
+    model = ShardModel(0.0004)
+    model.advance_time(10)
+    model.unhealthy_names = {"writer"}
+    model.counts = {"writer": 1480, "b": 10, "c": 10}
+    assert model.advance_time(1) == 0
+    model.unhealthy_names = set()
+    assert model.advance_time(10) == 20
+    assert model.counts["writer"] == 1500
+
+
+def test_the_fixed_cost_of_a_replicas_rounds_does_not_prevent_gathering():
+    balancer = LoadBalancer("b")
+    balancer.own = PortLoad("b", 0.5, 0.12, 194, True)
+    balancer.record_report(PortLoad("writer", 0.67, 0.47, 1306, True), 0.0)
+    assert balancer.plan_moves(NAMES, 0.0) == MovePlan("writer", MAX_MOVE_COUNT)
+
+
+def report_rounds(monkeypatch, mean_rounds_s):
+    """Return a node's report after each balancing interval, which is filled with rounds of the given duration."""
+    monkeypatch.setattr("gridtwin.ingest.steering.time", SimpleNamespace(thread_time=lambda: 0.0))
+    monkeypatch.setattr("gridtwin.ingest.steering.order_writer_first", lambda *_: [])
+    steering, reports = GatewaySteering("writer", Mock()), []
+    for mean_round_s in mean_rounds_s:
+        for _ in range(round(BALANCING_INTERVAL_S / max(mean_round_s, 0.02))):
+            steering.record_round(mean_round_s)
+        reports.append(steering.steer_gateways(set(), 0.0, 0.0, BALANCING_INTERVAL_S))
+    return reports
+
+
+def test_bursts_of_slow_rounds_count_neither_as_load_nor_as_faults(monkeypatch):
+    reports = report_rounds(monkeypatch, [0.01] * 20 + [0.08, 0.08, 0.01, 0.01, 0.01, 0.01] * 10)
+    assert all(report.is_accepting and report.load == 0 for report in reports[20:])
+
+
+def test_a_node_with_persistently_slow_rounds_is_overloaded_until_they_end(monkeypatch):
+    reports = report_rounds(monkeypatch, [0.01] * 20 + [0.08] * 20 + [0.01] * 32)
+    assert reports[39].load > MAX_LOAD
+    assert not reports[39].is_accepting
+    assert reports[-1].is_accepting
 
 
 def test_a_writer_whose_faults_recur_must_be_healthy_for_longer():

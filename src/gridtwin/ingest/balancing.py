@@ -12,10 +12,10 @@ from gridtwin.protocol.ingest import PortLoad
 
 BALANCING_INTERVAL_S = 0.25
 LOAD_DECAY_S = 1.0
-MAX_ACCEPTING_LOAD = 0.78
+MAX_ACCEPTING_LOAD = 0.82
 MAX_LOAD = 0.9
 STREAM_LOAD = 0.06
-"""About what the writer spends on storing another replica's entries, so it saves as much by taking a few gateways."""
+"""The part of a replica's `port_load` that is spent for each round and entry, and does not move with its gateways."""
 MIN_LOAD_DIFFERENCE = 0.2
 CORRECTION_FACTOR = 0.1
 """The fraction of a difference of loads that one interval moves. A move shows in the loads after about a second."""
@@ -72,19 +72,18 @@ class LoadBalancer:
         reports = {report.name: report for report in (*self.list_reports(names, now_s), own)}
         writer, followers = reports.get(names[0]), [reports[name] for name in names[1:] if name in reports]
         candidates = {name for name, report in reports.items() if report.gateway_count}
-        if writer is not None and writer.is_accepting:
+        if writer is not None and (writer.is_accepting or writer.gateway_count):
             # Every replica computes the same division, so none sends gateways to one that is giving them up.
             gathered_load, candidates = writer.load, {writer.name}
             for follower in reversed([follower for follower in followers if follower.gateway_count]):
-                if gathered_load + follower.port_load < MAX_ACCEPTING_LOAD or (
-                    follower.port_load < STREAM_LOAD and gathered_load < MAX_ACCEPTING_LOAD + STREAM_LOAD
-                ):
-                    gathered_load += follower.port_load
+                combined_load = gathered_load + max(follower.port_load - STREAM_LOAD, 0.0)
+                if combined_load < MAX_ACCEPTING_LOAD and writer.is_accepting:
+                    gathered_load = combined_load
                     if follower is own:
                         return MovePlan(writer.name, MAX_MOVE_COUNT)
-                elif gathered_load + follower.port_load > MAX_LOAD:
+                elif combined_load > MAX_LOAD:
                     candidates.add(follower.name)
-                elif follower is own:
+                elif follower is own and own.load <= MAX_LOAD:
                     return None
         target = _find_lighter_peer(own, [reports[name] for name in candidates])
         if target is None and own.load > MAX_LOAD:

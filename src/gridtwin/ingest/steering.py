@@ -2,7 +2,9 @@
 
 import heapq
 import operator
+import statistics
 import time
+from collections import deque
 from collections.abc import Iterable
 
 from gridtwin.errors import UnavailableError
@@ -15,9 +17,12 @@ from gridtwin.log.writer_order import order_writer_first
 from gridtwin.protocol import gateway as wire
 from gridtwin.protocol.ingest import PortLoad
 
-STALL_S = 0.2
+STALL_S = 0.3
 """A round of reading that is this late makes gateways leave."""
-MAX_MEAN_ROUND_S = 0.03
+MAX_MEAN_ROUND_S = 0.04
+ROUND_HISTORY_LENGTH = 9
+"""A node is starved if its mean round exceeded MAX_MEAN_ROUND_S in most of this many balancing intervals. Moving the
+gateways takes seconds, so it cannot shorten the acknowledgements of a shorter burst."""
 MAX_INCOMPLETE_S = 1.0
 MAX_MOVE_INTERVAL_S = 8.0
 """The interval between two Move messages on one connection doubles up to this, for a gateway that does not follow."""
@@ -30,6 +35,7 @@ class GatewaySteering:
         self._cpu_s, self._port_cpu_s = time.thread_time(), 0.0
         self._round_sum_s = self._max_round_s = 0.0
         self._round_count = 0
+        self._mean_rounds_s = deque([0.0] * ROUND_HISTORY_LENGTH, ROUND_HISTORY_LENGTH)
 
     def record_round(self, duration_s: float) -> None:
         """`duration_s` runs from the scheduled time of a round of reading to the end of its group commit."""
@@ -50,10 +56,11 @@ class GatewaySteering:
         port_load, self._port_cpu_s = (port_cpu_s - self._port_cpu_s) / elapsed_s, port_cpu_s
         cpu_s, self._cpu_s = self._cpu_s, time.thread_time()
         # On a busy machine every node waits for a core, and more writers would only add to that. So the wait counts
-        # only once it delays the gateways.
-        is_starved = self._round_sum_s > MAX_MEAN_ROUND_S * self._round_count
+        # only while it delays the gateways persistently.
+        self._mean_rounds_s.append(self._round_sum_s / max(self._round_count, 1))
+        is_starved = statistics.median(self._mean_rounds_s) > MAX_MEAN_ROUND_S
         load = max(self._cpu_s - cpu_s, self._round_sum_s * is_starved) / elapsed_s
-        is_healthy = self._is_healthy(elapsed_s) and not (is_starved and self._round_count > 1)
+        is_healthy = self._is_healthy(elapsed_s) and not is_starved
         self.balancer.record_own_load(load, port_load if active else 0.0, len(active), is_healthy, elapsed_s)
         self._round_sum_s = self._max_round_s = self._round_count = 0
         for connection in active:
