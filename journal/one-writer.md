@@ -60,6 +60,18 @@ A whole cluster of 500 gateways (`writer_faults.toml`), with the 99th percentile
 
 No run had a violation. The longest gap between versions was 490 ms, and 4 s in that disturbed run.
 
+## Bursts
+
+In the full storm all three replicas of every shard had gateways. A trace of the load reports in `quarter_storm.toml`, on 7 busy cores, showed three causes:
+
+| Cause | Change |
+|---|---|
+| One interval with a mean round over 30 ms counted as a fault, and as a load of 1. Such bursts recur, so the writer refused gateways from second 2 to second 36. | The median of nine intervals must exceed 40 ms. A stall is 300 ms instead of 200, because gateways leave only after 350. |
+| While the writer refused, it equalized its load with any replica that had a gateway. Seven gateways there made 800 follow. | The division is the same whether the writer accepts or not, as long as it has gateways |
+| A follower's port load overstated what would move: 0.19 for 450 gateways, which cost the writer 0.11. The last 194 never returned. | Its fixed part is deducted, and the limit is 0.82 instead of 0.78 |
+
+RESULTS
+
 ## Replay
 
 `eighth_storm.toml` with a backlog from second 22, one run each. A p99 of 22 s of it is nearly a maximum.
@@ -90,7 +102,8 @@ Release 0.4.0 replayed about 1.2M readings/s in `replay.toml`, which has twice t
 | A standby after ten times the first handshake's duration | After a mass connection that took a minute. Twice is enough. |
 | Fill the writer up to a load of 0.7 | With TLS it cannot take all 1,500 gateways. It was then nearly saturated, and the shard still had three writers. A replica now gives up all of its gateways or none. |
 | Count the wait for a core as load | A full storm on a busy machine saved nothing, probably because no writer ever looked idle enough |
-| Ignore that wait below 50 ms a round | Beside a test suite on the same cores, gateways gathered, starved the writer and scattered again, with a p99 of 240 to 300 ms against 90 to 340. The limit is now 30 ms, and the time for which a writer must be healthy doubles. |
+| Ignore that wait below 50 ms a round | Beside a test suite on the same cores, gateways gathered, starved the writer and scattered again, with a p99 of 240 to 300 ms against 90 to 340. The limit became 30 ms, and the time for which a writer must be healthy doubles. |
+| Judge that wait by each interval of 0.25 s | [The gateways stayed spread](#bursts) |
 
 ## TLS
 
