@@ -45,7 +45,7 @@ Thousandths of a core in `quarter_storm.toml`, from `perf` and py-spy:
 
 **The full storm has not shown this gain.** Its log nodes took 8.4 cores before, and 8.5 in two single runs after; a normal day went from 4.5 to 4.4. The cause is not known. Those runs also
 had a rebuilt frame service, as has the second run above, and contingency analysis on the idle hyperthreads, which raises every other thread's CPU time. On a saturated machine the gateways
-also spread over all three replicas, which triples the entries. A table by process of a full storm (`benchmarks/live_path/profile_nodes.py`) would tell these apart.
+also spread over all three replicas, which triples the entries. [Keeping them at the writer](one-writer.md#bursts) saved 0.5 cores.
 
 I had expected the entries' Python to be the largest item, as it was with three writers. It is **decoding**: three tables,
 step detection, summaries, the breaker index and the queries each parsed every run of every batch.

@@ -7,7 +7,7 @@ replica at random, so a shard wrote 150 entries a second, each with ten events o
 4 s late, because they all shook hands at once.
 
 Figures are from `experiments/log_shard`: one shard with 1,500 gateways and 5M readings/s, on 5 cores of a virtual machine with a load average of
-40 to 90. Equal runs differ by 10%, and by far more in their tails. A full storm with most of these changes still had 8.5 to 9.2 cores of log nodes, on a saturated machine: the saving has not shown there.
+40 to 90. Equal runs differ by 10%, and by far more in their tails. A full storm still has [8 cores of log nodes](#bursts): little of the saving has shown there.
 
 ## Roofline
 
@@ -70,7 +70,20 @@ In the full storm all three replicas of every shard had gateways. A trace of the
 | While the writer refused, it equalized its load with any replica that had a gateway. Seven gateways there made 800 follow. | The division is the same whether the writer accepts or not, as long as it has gateways |
 | A follower's port load overstated what would move: 0.19 for 450 gateways, which cost the writer 0.11. The last 194 never returned. | Its fixed part is deducted, and the limit is 0.82 instead of 0.78 |
 
-RESULTS
+`storm.toml`, seed 9303, on 32 cores, in the order of the runs. The shares are of each writer's load reports, including those while the gateways connect:
+
+| Code | All gateways at the writer, % | Writer accepts, % | Writer's median load | Log cores | Acknowledgement p50 / p99, ms | Freshness p50 / p99, ms | Sync p50, ms |
+|---|---|---|---|---|---|---|---|
+| Before, **disturbed**: the host withheld 1.7 cores | 0 to 5 | 3 to 16 | 0.60 to 0.66 | 9.43 | 61 / 321 | 645 / 1,332 | 4.7 |
+| After | 81 to 82 | 100 | 0.73 to 0.75 | 8.08 | 32 / 93 | 243 / 384 | 1.6 |
+| Before | 53 to 75 | 64 to 94 | 0.69 to 0.75 | 8.46 | 33 / 138 | 261 / 425 | 4.5 |
+| After | 81 to 82 | 100 | 0.72 to 0.75 | 7.90 | 33 / 105 | 246 / 455 | 3.0 |
+
+**Spreading explained only 0.5 of the 3 cores above the target.** The profile that showed three equal replicas was of a disturbed run. A gathered writer's event loop alone takes 0.74 of a core
+in the full storm, and a shard 2.0 with its share of the result shard; why that exceeds a single shard's 1.5 is not known. One undisturbed run of the old code, with a slower disk, cannot show a change in freshness.
+A step's last flush still takes 20 to 25 ms to the frame's node. The remaining 18% of the reports were not examined; their equality in all shards and runs suggests the start.
+
+On cores from which the host withheld 2.75 of 7, the new rules still spread the gateways, because every replica is then starved and gateways time out.
 
 ## Replay
 
