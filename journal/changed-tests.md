@@ -108,6 +108,8 @@ Q115's test allows the one late version that the manual states as a limit. Q113'
 
 ## Obsolete reproduction scripts in 0.5.0
 
+All 204 cases ran on `b467698`, before the shard map's moves and the second centre, on a busy machine: 190 held. O15 lacked release 0.2.0, and the others are below.
+
 | Script | Why it no longer runs | Replacement |
 |---|---|---|
 | D4, D5 | An S3 server of one's own must be declared redundant (Y201). All three cases hold with `archive_is_redundant = true`. | `archive/test_s3.py`: `test_a_denied_read_does_not_count_as_damage`, `test_a_tls_error_within_a_body_is_an_outage`. They have no cluster, so only the scripts cover the live estimate and `accept-loss` in these faults. |

@@ -75,6 +75,9 @@ instead of 40, so that none crosses a sector. One run each, on a busy machine, w
 The sync is the default, since the loss is silent and the limit is not. `sync_events = false` keeps the other design. Acknowledging after a bounded wait was not built:
 it would limit the rate on a slow disk, and lose events there too.
 
+With syncs, beside a test run: ten devices gave 704,000 points per CPU second of IEC 104, 1,210,000 of C37.118, and 127,000 of DNP3, whose outstations delivered only 45,000 mapped points a second.
+500 devices with 50,000 events a second took 0.78 cores on 250 gateways, and added 1.5 and 1.6 ms at p99. On 500 gateways they filled the core, and added 110 ms.
+
 With the event log and no sync, on a busy machine: IEC 104 (`--points 50000`) 1,320,000 points per CPU second, C37.118 1,600,000 and DNP3 147,000. With 500 devices
 and 500 gateways at the default flush interval, three runs took 0.82, 0.82 and 0.89 cores and added 1.0, 0.9 and 90 ms at p99, so that target is not met reliably.
 The benchmark's default of 10,000 points repeats each IEC 104 time, and those samples count as unchanged.
