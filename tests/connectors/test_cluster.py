@@ -193,7 +193,7 @@ async def test_steady_values_stay_observed_and_a_killed_gateway_loses_no_event(
                 await process.wait()
 
         def has_received_trip():
-            events = np.fromfile(tmp_path / "spool" / "north.events", EVENT_DTYPE, 1000, offset=16)
+            events = np.fromfile(tmp_path / "spool" / "north.events", EVENT_DTYPE, 1000, offset=EVENT_DTYPE.itemsize)
             return ((events["kind"] == SampleKind.DOUBLE) & (events["value"] == Position.OPEN)).any()
 
         await field.operate_breaker(CLOSED)
