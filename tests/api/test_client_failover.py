@@ -78,7 +78,7 @@ def test_breaker_events_without_bounds_are_listed():
 async def test_a_client_leaves_a_node_that_cannot_confirm_any_shard(cluster, monkeypatch):
     monkeypatch.setattr("gridtwin.client.operator_subscription.FAILOVER_TIMEOUT_S", 10 * TIMEOUT_S)
     monkeypatch.setattr("gridtwin.client.operator_subscription.LAGGING_AGE_S", 10 * TIMEOUT_S)
-    monkeypatch.setattr(cluster.services[0].currency, "find_stale_areas", list)
+    monkeypatch.setattr(cluster.services[0].currency, "_find_confirmed_shards", lambda _: set())
     await cluster.publish()
     client = cluster.create_client()
     async with client.subscribe() as subscription, asyncio.timeout(TIMEOUT_S):
