@@ -143,6 +143,15 @@ checkpoints: a TLS handshake, the part, and then its keyframe. Now the connectio
 
 That explains one version with 12% missing, **not 17 s.** Neither run, nor one with 5,000 buses (0.64 s), had a lasting loss. The worker now logs `checkpoints_late`; the next full-size run should keep its record.
 
+| Later full-size runs, with TLS and seed 9301 | Result |
+|---|---|
+| `fb7b8df`, host wait 100 s | Coverage stayed under 99% from 36 s to the end, for 75 s, with up to 29% missing |
+| The same node faults in a run of 55 s, which has other grid events; host wait 10 s | The longest gap was 710 ms |
+| Replays of 32 to 44 s, also with eight workers and random handovers | At most 0.12% missing, so the grid events are not the cause by themselves |
+
+The simulation then showed a worker that never regains frames once all its shards have failed, while frames take over 0.55 s. That would lose a worker's share for good, and the worker
+that takes over has 25% of the areas. It is fixed, but no log ties it to these runs. `benchmarks/live_path/unknown_values.py` reads a record; the nodes' logs are its `node-*.log`.
+
 ## A slow etcd at the start
 
 With 27 nodes, eight busy processes on four cores and etcd at niceness 5, the first version came 77 s after the start and about 30 s after etcd's, with gaps of up to 4 s; nothing stalled for good. The members held 780 descriptors:
