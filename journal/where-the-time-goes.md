@@ -33,6 +33,31 @@ The last column is the last worker's excess over the mean, by cause.
 | Store, commit, delivery | 13 | Encoding; two synchronous writes in series (the part, etcd); five hops; a client's decoding |
 | **Total** | **146** | The last three rows are estimates from the kernels' own times, not proofs |
 
+## After column tables, fused frames and overlapping steps (`553eb28`)
+
+**p50 264 ms and p99 544 ms, for a limit of 146: 1.8 and 3.7 times the limit.** One run, seed 9302, host wait 7 s, 16.2 server cores, no violation. The same seed had 351 / 826 at `5ae1694`.
+With [gateways that stay at their writer](one-writer.md#bursts), two runs of seed 9303 later had 243 / 384 and 246 / 455; the one undisturbed run without that change had 261 / 425.
+
+| Phase | Half | 90% | Last | Last, in the slowest 1% | Computing | Sending | Searching | Queued | Blocked | The last one's excess |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Lag, and the request | 132 | 134 | 135 | 213 | | | | | | |
+| Frames and loading | 182 | 191 | 192 | 364 | 24 | 1 | 3 | 7 | 28 | blocked 8, work 3, queued 3 |
+| Topology and condensing | 201 | 205 | 206 | 398 | 9 | 1 | 3 | 3 | 10 | queued 3 |
+| Merge tree | 229 | 231 | 232 | 434 | 13 | 1 | 3 | 3 | 9 | queued 3 |
+| Review and labels | 254 | 257 | 259 | 472 | 19 | 1 | 1 | 4 | 5 | queued 5 |
+| Encoding and store | 272 | 276 | 278 | 507 | 8 | 0 | 1 | 1 | 6 (disk: 1.5) | late start 5, work 3 |
+| Commit | | | 296 | 579 | | | | | | |
+| API nodes | 303 | 304 | 304 | 592 | | | | | | |
+| Clients | 312 | 317 | 320 | 601 | | | | | | |
+
+| Obstacle | The measurement |
+|---|---|
+| Steps queue behind one another | In four of the six slowest steps, the previous attempt ended 290 to 490 ms after the step's first flush |
+| Computing: 73 ms | Replays fell from 47 to 35 ms with later changes too, but this run shows no gain |
+| The last flush | It is sent 100 ms after the step, reaches the node that builds frames at 126, and is visible at 137 |
+| Log nodes: 8.5 cores | A shard alone takes 1.5. Scattered gateways explained only 0.5 cores of the difference |
+| TLS | The simulator's ten processes are saturated and 200 ms behind, so this machine cannot measure the servers. Standby handshakes ran through most of the storm, and a fifth of a process; opening them beforehand did not end the saturation on a disturbed host |
+
 ## After triggers, stage kernels and one writer (`42c40c7`)
 
 **p50 291 ms and p99 613 ms, for a limit of 146: 2.0 and 4.2 times the limit.** Seed 9203, host wait 7 s, 17.3 server cores, no violation. That is the best of three runs;
