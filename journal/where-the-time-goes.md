@@ -50,6 +50,10 @@ With [gateways that stay at their writer](one-writer.md#bursts), two runs of see
 | API nodes | 303 | 304 | 304 | 592 | | | | | | |
 | Clients | 312 | 317 | 320 | 601 | | | | | | |
 
+At `6cc7e63`, the one undisturbed run of three (seed 9313) had **232 / 416 ms on 15.2 cores**, 1.6 and 2.8 times the limit. Its last worker had loaded at 181 ms, labelled at 240 and stored at 258;
+the commit ended at 277 and the last client had the version at 297. A worker computed for 61 ms, searched for 9, was queued for 10 and blocked for 49. The other two runs, with host waits
+near 500 s, fell seconds behind, and one had 12 violations of P3 that were not traced.
+
 | Obstacle | The measurement |
 |---|---|
 | Steps queue behind one another | In four of the six slowest steps, the previous attempt ended 290 to 490 ms after the step's first flush |
