@@ -16,8 +16,9 @@ from gridtwin.estimation.checkpoints import (
     read_section,
 )
 from gridtwin.estimation.explanations.evidence import Evidence
-from gridtwin.estimation.explanations.explainer import Budget, Explainer, Urgency
+from gridtwin.estimation.explanations.explainer import Explainer
 from gridtwin.estimation.explanations.region import RegionBuilder
+from gridtwin.estimation.explanations.running import Budget, Urgency
 from gridtwin.estimation.explanations.screening import Screening
 from gridtwin.estimation.measurements import bursts, facts, failures, readings
 from gridtwin.estimation.measurements.backups import BackupGateways

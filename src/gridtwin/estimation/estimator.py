@@ -12,9 +12,9 @@ from gridtwin.estimation.boundary.blocks import Attempt, Boundary, BoundarySolve
 from gridtwin.estimation.boundary.exchange import Exchange, create_tag, gather_all
 from gridtwin.estimation.boundary.merge_tree import MergeTreeSolver
 from gridtwin.estimation.boundary.summaries import WAKE_ROUND_INDEX, GridSummary
-from gridtwin.estimation.explanations.explainer import Budget
 from gridtwin.estimation.explanations.model_errors import choose_model_sigma
 from gridtwin.estimation.explanations.region import RegionBuilder
+from gridtwin.estimation.explanations.running import Budget
 from gridtwin.estimation.idleness import IdleStates
 from gridtwin.estimation.measurements.lag import compute_step_ratio
 from gridtwin.estimation.network.layout import (

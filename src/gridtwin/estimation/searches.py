@@ -9,8 +9,8 @@ from gridtwin.estimation.area import Area
 from gridtwin.estimation.boundary.blocks import Attempt
 from gridtwin.estimation.boundary.exchange import Payload, create_tag, gather_all
 from gridtwin.estimation.explanations.evidence import Evidence, decode_evidence, encode_evidence
-from gridtwin.estimation.explanations.explainer import Budget
 from gridtwin.estimation.explanations.region import RegionBuilder
+from gridtwin.estimation.explanations.running import Budget
 from gridtwin.estimation.parameters import (
     BACKLOG_SHARE,
     BACKLOG_WAIT_US,

@@ -1,16 +1,15 @@
-"""Decides when an area searches, runs the search within a budget, and keeps its conclusion in the area's tables."""
+"""Decides when an area searches and for how long a conclusion holds. `adoption` writes that into the area's tables."""
 
-from collections.abc import Callable, Generator, Iterator, Mapping
-from dataclasses import dataclass, replace
-from enum import IntEnum
+from collections.abc import Mapping
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray, RecordArray
 from gridtwin.estimation import parameters
-from gridtwin.estimation.alignment.aligner import SHIFT_FIELDS, Aligner, Alignment
-from gridtwin.estimation.explanations import verdicts
+from gridtwin.estimation.alignment.aligner import Aligner
+from gridtwin.estimation.explanations import adoption, verdicts
 from gridtwin.estimation.explanations.challenges import ChallengeLog
 from gridtwin.estimation.explanations.conclusion import FINDING_DTYPE, Conclusion, conclude_search
 from gridtwin.estimation.explanations.conflicts import find_unsearched_zeros
@@ -26,81 +25,16 @@ from gridtwin.estimation.explanations.hypotheses import (
     Kind,
 )
 from gridtwin.estimation.explanations.model_errors import LEVEL_COUNT, merge_model_costs
-from gridtwin.estimation.explanations.reductions import (
-    match_values,
-)
+from gridtwin.estimation.explanations.reductions import match_values
 from gridtwin.estimation.explanations.region import Region, RegionBuilder
+from gridtwin.estimation.explanations.running import Budget, RunningSearch, Urgency
 from gridtwin.estimation.explanations.score import Scorer
 from gridtwin.estimation.explanations.search import EMPTY, Search, Steps
 from gridtwin.estimation.explanations.wakes import Announcer
-from gridtwin.estimation.measurements.readings import MIN_VOLTAGE_PU
-from gridtwin.estimation.network import corrections
 from gridtwin.estimation.network.layout import DEAD, Tables
-from gridtwin.estimation.parameters import CHANGED_ANGLE_SIGMA_RAD
 from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.state import SettingKind
-
-STEP_SOLVE_COUNT = 2
-
-
-@dataclass
-class Budget:
-    """The solves that a worker's searches may still do in this attempt."""
-
-    solve_count: float
-
-
-class Urgency(IntEnum):
-    """The order in which a worker runs its searches."""
-
-    NONE = 0
-    ROUTINE = 1
-    """No new evidence asks for it, so nothing is withheld while it waits."""
-    TENTATIVE = 2
-    """As DEFERRABLE, if the next solve still has a large residual. A noisy reading is usually replaced by then."""
-    DEFERRABLE = 3
-    PROMPT = 4
-    """It restarts a search of lower urgency."""
-    URGENT = 5
-    """As PROMPT, and the values are withheld until then."""
-
-
-@dataclass
-class _RunningSearch:
-    steps: Steps[Conclusion]
-    search: Search
-    as_of_us: int
-    urgency: Urgency
-    requested_at_us: int
-    is_live: bool
-    conclusion: Conclusion | None = None
-    alignment: Alignment | None = None
-    preparation: Iterator[None] | None = None
-
-    def align_first(
-        self, steps: Generator[None, None, Alignment], restart: Callable[[], tuple[Steps[Conclusion], Search]]
-    ) -> None:
-        """Do `steps` before the search, which `restart` then creates anew from the readings that they have changed."""
-
-        def prepare() -> Iterator[None]:
-            self.alignment = yield from steps
-            (self.steps, self.search), self.preparation = restart(), None
-
-        self.preparation = prepare()
-
-    def advance(self) -> None:
-        """Do one step, of about a millisecond."""
-        if self.preparation is not None:
-            next(self.preparation, None)
-            return
-        scorer = self.search.scorer
-        solve_limit = scorer.solve_count + STEP_SOLVE_COUNT
-        try:
-            while scorer.solve_count < solve_limit:
-                next(self.steps)
-        except StopIteration as stop:
-            self.conclusion = stop.value
 
 
 def _is_brief(conclusion: Conclusion) -> bool:
@@ -141,7 +75,7 @@ class Explainer:
         """The areas that a new conclusion concerns, and that have not been told."""
         self._announcer, self._disputes = Announcer(self._area), DisputeTracker()
         self.hidden_openings = HiddenOpeningDetector(self._regions.get_masking_buses(self._area))
-        self._running: _RunningSearch | None = None
+        self._running: RunningSearch | None = None
         self._carried: tuple[int, Explanation] = 0, EMPTY
         self._established = EMPTY
         self._log, self._is_challenged, self._concluded_extent = ChallengeLog(), False, 0
@@ -373,19 +307,7 @@ class Explainer:
         verdicts.write_evidence(
             self._tables, gateway_age_us, is_discordant, self._first_gateway, self._as_of_us, self._evidence
         )
-        own_count = self._tables.own_count
-        is_outlier, is_excused = (
-            self._tables.doubts[name][: 2 * own_count : 2] for name in ("is_outlier", "is_excused")
-        )
-        self._evidence.readings["is_discordant"][:own_count, 0] = is_outlier & ~is_excused
-        injections = self._evidence.readings[own_count : 2 * own_count, 1]
-        injections["has_unknown_shunt"] = self._tables.buses["has_unknown_shunt"][:own_count]
-        self._evidence.ends["has_unknown_tap"] = self._tables.branches["has_unknown_tap"].repeat(2)
-        ends, has_dead_bus = self._tables.ends, self._tables.buses["dead_sensor_count"][:own_count].any()
-        self._evidence.ends["may_have_opened"] = ends["is_doubted"] | (ends["may_be_cut"] & has_dead_bus)
-        self._evidence.ends["was_distrusted"] = ends["is_distrusted"] & (self._tables.branches["plausible"] > 0).repeat(
-            2
-        )
+        verdicts.write_evidence_flags(self._tables, self._evidence)
         # Without a conclusion, no refresh would ever withdraw a suspicion.
         frozen_gateways = np.array([*self._disputes.disputes] if self.conclusion else [], "<i4")
         steps = verdicts.list_steps(self._tables, self._as_of_us)
@@ -410,7 +332,7 @@ class Explainer:
             return self._run_search(search, carried, disputed, own), search
 
         urgency = self._request if is_live else max(self._request, Urgency.PROMPT)
-        self._running = _RunningSearch(*create_search(), self._as_of_us, urgency, self._get_request_time_us(), is_live)
+        self._running = RunningSearch(*create_search(), self._as_of_us, urgency, self._get_request_time_us(), is_live)
         self._request, self._idle_at_us = Urgency.NONE, self._as_of_us
         if (steps := self._aligner.start_alignment(region, evidence, area_evidence, self._as_of_us)) is not None:
             self._running.align_first(steps, create_search)
@@ -446,7 +368,7 @@ class Explainer:
         self._log, self._is_challenged = running.search.log, running.search.is_challenged
         self._schedule_searches(running, running.conclusion)
         self._adopt_conclusion(running.conclusion, running.search.scorer.region, running.as_of_us)
-        self._adopt_alignment(running.alignment)
+        self.woken_areas |= adoption.write_alignment(self._tables, running.alignment) - {self._area}
         self._exchange_suspicions(running.search)
         return True
 
@@ -469,7 +391,7 @@ class Explainer:
         self._running.advance()
         return True
 
-    def _schedule_searches(self, running: _RunningSearch, conclusion: Conclusion) -> None:
+    def _schedule_searches(self, running: RunningSearch, conclusion: Conclusion) -> None:
         """Set when the area scores `conclusion` again, and which other areas it wakes."""
         search, as_of_us = running.search, running.as_of_us
         self.woken_areas |= self._announcer.find_woken_areas(search, conclusion, running.is_live)
@@ -512,33 +434,13 @@ class Explainer:
         doubts = _list_doubts(conclusion)
         self._local_doubts = self._local_doubts if self.extent else doubts
         self._extra_doubts = doubts - self._local_doubts if is_extended else self._extra_doubts & doubts
-        self._write_doubts(conclusion, has_change)
-        if conclusion.is_confirmed.any():
-            facts = self._tables.facts
-            is_confirmed = self._map_readings(conclusion.is_confirmed) & (facts["step_time_us"] <= as_of_us)
-            facts["is_transformed"][is_confirmed] = False
-        self._start = conclusion.voltages, conclusion.flows
-        corrections.set_own_corrections(self._tables, conclusion.corrections, conclusion.shunt_corrections)
-        ends, buses = self._tables.ends, self._tables.buses[: self._tables.own_count]
-        own_ends = np.flatnonzero(ends["is_own"])
-        is_bounded, branches = conclusion.is_bounded[own_ends], self._tables.branches
-        previous, positions = branches["plausible"][own_ends // 2], conclusion.positions[own_ends]
-        branches["plausible"][own_ends // 2] = positions
-        # A tie has only the positions that both areas permit, so the neighbour's older conclusion keeps it decided.
-        if (is_widened := (previous > 0) & (positions & ~previous > 0)).any():
-            widened = region.own_branches[own_ends[is_widened]]
-            end_buses = region.layout.end_bus[np.concatenate([2 * widened, 2 * widened + 1])]
-            self.woken_areas |= set(region.bus_area[end_buses].tolist()) - {self._area}
-        if (is_bounded & ~branches["may_be_bounded"][own_ends // 2]).any():
-            self.woken_areas |= conclusion.affected_areas - {self._area}
-        branches["may_be_bounded"][own_ends // 2] = is_bounded
-        self._covers_openings = bool(conclusion.positions.any() and conclusion.opening_variances.any())
-        self._adopt_settings(conclusion)
         gateways = [item.subject - self._first_gateway for item in conclusion.shared if item.kind in STATUS_KINDS]
-        self.distrusted_status_gateways = gateways
-        ends["is_distrusted"] = match_values(ends["gateway"], gateways) & (ends["breaker"] >= 0)
-        ends["assumed_report"].reshape(-1, 2)[own_ends // 2] = conclusion.reports[own_ends]
-        buses["has_missing_load"] = conclusion.has_missing_load
+        self.distrusted_status_gateways, self._start = gateways, (conclusion.voltages, conclusion.flows)
+        self._covers_openings = bool(conclusion.positions.any() and conclusion.opening_variances.any())
+        adoption.write_doubts(self._tables, conclusion, has_change, self._first_gateway, as_of_us)
+        affected_areas = adoption.write_positions(self._tables, conclusion, region, gateways)
+        affected_areas |= adoption.write_parameters(self._tables, conclusion)
+        self.woken_areas |= affected_areas - {self._area}
         self._write_conclusion_ages()
 
     def _write_conclusion_ages(self) -> None:
@@ -546,79 +448,17 @@ class Explainer:
             ages_us = self.conclusion.position_ages_us + (self._as_of_us - self._concluded_as_of_us)
             self._tables.ends["conclusion_age_us"] = np.minimum(ages_us, MAX_READING_AGE_US)
 
-    def _adopt_settings(self, conclusion: Conclusion) -> None:
-        """Give their equations to the unknown taps and shunts that `conclusion` has estimated, and to no others."""
-        for table, is_estimated, unknown_name, free_name in (
-            (self._tables.branches, conclusion.is_tap_estimated[::2], "has_unknown_tap", "is_tap_free"),
-            (self._tables.buses, conclusion.is_shunt_estimated, "has_unknown_shunt", "is_shunt_free"),
-        ):
-            own = table[: len(is_estimated)]
-            if (is_estimated & own[free_name]).any():
-                self.woken_areas |= conclusion.affected_areas - {self._area}
-            own[free_name] = own[unknown_name] & ~is_estimated
-
     def release_bounded_branches(self) -> None:
         """Stop covering unreported openings as soon as every branch that lacked a report has one."""
         if self._covers_openings and self.conclusion is not None and not self._tables.branches["plausible"].any():
-            self._write_column("protection_variance", self.conclusion.protection_variances)
+            adoption.write_column(self._tables, "protection_variance", self.conclusion.protection_variances)
             self._covers_openings = False
-
-    def _adopt_alignment(self, alignment: Alignment | None) -> None:
-        for name in SHIFT_FIELDS:
-            if alignment is None:
-                self._tables.doubts[name] = 0
-            else:
-                self._write_column(name, alignment.shifts[name])
-        if alignment is not None and alignment.has_events:
-            self._tables.doubts["obsolete_variance"][: 2 * self._tables.own_count : 2] = CHANGED_ANGLE_SIGMA_RAD**2
-            self.woken_areas |= alignment.surprised_areas - {self._area}
-
-    def _write_column(self, name: str, values: RecordArray) -> None:
-        """Copy `values`, which have the shape of the evidence's readings, into a field of the doubts."""
-        self._tables.doubts[name] = self._map_readings(values)
-
-    def _map_readings(self, values: RecordArray) -> RecordArray:
-        """Return `values`, which have the shape of the evidence's readings, for each row of the tables."""
-        tables = self._tables
-        column = np.zeros((len(tables.rows) // 2, 2), values.dtype)
-        own_count, first_current = tables.own_count, len(values) - len(tables.ends)
-        current_ends = tables.history["end"][2 * tables.current_start : 2 * tables.link_start : 2]
-        column[:own_count] = values[:own_count]
-        column[tables.injection_start : tables.current_start] = values[own_count:first_current]
-        column[tables.current_start : tables.link_start] = values[first_current + current_ends]
-        return column.ravel()
 
     def load_start(self) -> None:
         """Move the area's point to the estimate of the search that has just ended."""
-        tables, (voltages, flows) = self._tables, self._start
-        tables.point[: tables.own_count] = voltages
-        tables.point[: tables.own_count, 1][voltages[:, 1] < MIN_VOLTAGE_PU] = 1.0
-        tables.point[len(tables.buses) :] = flows
-        tables.estimate_point[:] = tables.point
+        adoption.write_start(self._tables, *self._start)
 
     def relax_extent(self) -> None:
         """Return to the smallest region unless the larger one has added a doubt about the area."""
         if self.extent and self._running is None and not self._request and self._attempts_since_conclusion > 1:
             self.extent *= bool(self._extra_doubts)
-
-    def _write_doubts(self, conclusion: Conclusion, has_change: bool) -> None:
-        tables = self._tables
-        own_count, doubts = tables.own_count, tables.doubts
-        current_ends = tables.history["end"][2 * tables.current_start : 2 * tables.link_start : 2]
-        columns = {
-            "added_variance": conclusion.added_variances,
-            "obsolete_variance": conclusion.obsolete_variances,
-            "parameter_variance": conclusion.parameter_variances,
-            "protection_variance": conclusion.protection_variances + conclusion.opening_variances,
-            "is_rejected": conclusion.is_rejected,
-        }
-        for name, values in columns.items():
-            self._write_column(name, values)
-        added, uncertain = doubts["added_variance"][::2], doubts["parameter_variance"].reshape(-1, 2)
-        flows = uncertain[tables.flow_start : tables.current_start]
-        added[tables.current_start : tables.link_start] += flows[current_ends, 0] + flows[current_ends, 1]
-        # The search has no rows for angle readings. They share the doubts about their surroundings.
-        gateways = tables.history["gateway"][: 2 * own_count : 2] + self._first_gateway
-        is_distrusted = match_values(gateways, conclusion.distrusted_gateways)
-        added[:own_count] = np.where(is_distrusted, np.inf, 4 * uncertain[:own_count, 0])
-        doubts["obsolete_variance"][: 2 * own_count : 2] = has_change * CHANGED_ANGLE_SIGMA_RAD**2

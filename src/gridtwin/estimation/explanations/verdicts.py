@@ -120,6 +120,18 @@ def write_evidence(
         evidence.shunts[index] = tables.buses[index].nominal_shunt
 
 
+def write_evidence_flags(tables: Tables, evidence: Evidence) -> None:
+    """Add the area's own doubts and unknown settings to `evidence`, after `write_evidence`."""
+    own_count, ends, buses, branches = tables.own_count, tables.ends, tables.buses, tables.branches
+    is_outlier, is_excused = (tables.doubts[name][: 2 * own_count : 2] for name in ("is_outlier", "is_excused"))
+    evidence.readings["is_discordant"][:own_count, 0] = is_outlier & ~is_excused
+    evidence.readings["has_unknown_shunt"][own_count : 2 * own_count, 1] = buses["has_unknown_shunt"][:own_count]
+    evidence.ends["has_unknown_tap"] = branches["has_unknown_tap"].repeat(2)
+    has_dead_bus = buses["dead_sensor_count"][:own_count].any()
+    evidence.ends["may_have_opened"] = ends["is_doubted"] | (ends["may_be_cut"] & has_dead_bus)
+    evidence.ends["was_distrusted"] = ends["is_distrusted"] & (branches["plausible"] > 0).repeat(2)
+
+
 def list_steps(tables: Tables, as_of_us: int) -> RecordArray:
     """Return the recent steps, for the area's `Evidence`."""
     recent = tables.steps.compress(tables.steps["end_us"] > max(as_of_us - STEP_MEMORY_US, 0))

@@ -5,7 +5,8 @@ import numpy as np
 from gridtwin.arrays import FloatArray, RecordArray
 from gridtwin.estimation.compilation import compile_entry, compile_stage
 from gridtwin.estimation.explanations.conflicts import ConflictTimer
-from gridtwin.estimation.explanations.explainer import Explainer, Urgency
+from gridtwin.estimation.explanations.explainer import Explainer
+from gridtwin.estimation.explanations.running import Urgency
 from gridtwin.estimation.explanations.screening import Screening
 from gridtwin.estimation.measurements.inferred_flows import record_inferred_flows
 from gridtwin.estimation.network import operations, outages, physics, reports

@@ -5,7 +5,8 @@ import numpy as np
 from gridtwin.arrays import IndexArray, RecordArray
 from gridtwin.estimation.compilation import compile_entry, compile_stage
 from gridtwin.estimation.explanations import residuals
-from gridtwin.estimation.explanations.explainer import Budget, Explainer, Urgency
+from gridtwin.estimation.explanations.explainer import Explainer
+from gridtwin.estimation.explanations.running import Budget, Urgency
 from gridtwin.estimation.explanations.screening import Screening
 from gridtwin.estimation.measurements import bursts, expiry, facts, failures, readings, steps
 from gridtwin.estimation.measurements.settings import ReportedSettings

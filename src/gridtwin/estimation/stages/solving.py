@@ -8,7 +8,8 @@ from gridtwin.arrays import FloatArray, RecordArray
 from gridtwin.estimation.boundary.influence import measure_influence
 from gridtwin.estimation.compilation import compile_entry, compile_stage
 from gridtwin.estimation.explanations import residuals
-from gridtwin.estimation.explanations.explainer import Explainer, Urgency
+from gridtwin.estimation.explanations.explainer import Explainer
+from gridtwin.estimation.explanations.running import Urgency
 from gridtwin.estimation.explanations.screening import Screening
 from gridtwin.estimation.measurements import readings
 from gridtwin.estimation.network import breakers, physics, ties
