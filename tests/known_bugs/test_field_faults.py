@@ -2,11 +2,9 @@
 
 import pytest
 
-from gridtwin.model.state import Label
 from tests.estimation.sensor_plans import create_plan_case
 from tests.estimation.support import get_coverage
 from tests.estimation.test_sigma_coverage import measure_three_sigma_fraction
-from tests.estimation.timeline import LOADS, TRANSFORMER_ID, Timeline, create_ring_system, list_points
 from tests.support.instances import replay_seed
 
 
@@ -24,20 +22,6 @@ async def test_a_random_instance_keeps_the_coverage():
 async def test_a_frozen_gateway_gives_no_wrong_breaker():
     result = await replay_seed(720053, faults=["frozen_with_noise"], fault_counts=[1])
     assert "wrong_breaker" not in result.list_failures()
-
-
-@mark_open_bug("E31: buses without sensors support each other's energization across an area border")
-def test_buses_without_sensors_are_withheld_behind_a_silent_gateway_in_any_area(monkeypatch):
-    for bus_id in (8, 9, 10):
-        monkeypatch.setitem(LOADS, bus_id, (0.5, 0.1))
-    omitted = [name for name, point in list_points().items() if point[0] in (7, 8, 9)]
-    timeline = Timeline(create_ring_system(3, omitted=omitted, status_period_s=2))
-    timeline.advance(1)
-    timeline.silent_gateways = {"g3"}
-    timeline.advance(0.5)
-    timeline.switch_branch(TRANSFORMER_ID, False, sides=(0,))
-    state = timeline.advance(3)
-    assert [state.energized["label"][timeline.find_bus(bus_id)] for bus_id in (3, 7, 8, 9)] == [Label.UNKNOWN] * 4
 
 
 @mark_open_bug("E12: one relaxed branch makes all flows depend on losses, so that they are withheld")

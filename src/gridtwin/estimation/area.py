@@ -40,7 +40,7 @@ from gridtwin.estimation.parameters import (
     URGENT_SIGMAS,
 )
 from gridtwin.estimation.publication import deadbands, relaxation
-from gridtwin.estimation.publication.final_checks import FinalChecks, check_state
+from gridtwin.estimation.publication.final_checks import FinalChecks, check_state, describe_paths
 from gridtwin.estimation.publication.settings import SettingLabeller
 from gridtwin.estimation.publication.states import StateBuilder
 from gridtwin.estimation.rounds import Change
@@ -64,6 +64,7 @@ class Area:
         boundary: Boundary,
         builder: TableBuilder,
         regions: RegionBuilder,
+        paths: RecordArray,
         area: int,
         rejects_bad_data: bool,
     ) -> None:
@@ -92,7 +93,7 @@ class Area:
         self._sensors = range(self._gateway_sensor_start[0], self._gateway_sensor_start[-1])
         self._states = StateBuilder(system, builder, area, self.tables, self._quantity_map)
         self.row_counts = self._states.row_counts
-        self.final_checks = FinalChecks(system, area, self.tables, builder.max_reading_age_us, rejects_bad_data)
+        self.final_checks = FinalChecks(system, area, self.tables, paths, builder.max_reading_age_us, rejects_bad_data)
         self._backups = BackupGateways(system, area, self.tables, self._quantity_map)
         self._deadbands = deadbands.compute_deadbands(system, *builder.get_analog_sensors(area), self._quantity_map)
         self._external_deadband = deadbands.compute_external_deadband(system, np.unique(self._far_areas).tolist())
@@ -320,6 +321,8 @@ class Area:
         if not self.inputs.is_live:
             self.component_count = topology.find_components(self.context)
         ties.describe_tie_ends(self.tables, self.loader.is_estimated, False, tie_table)
+        status, inputs = self._states.gateways.status, self.inputs
+        describe_paths(self.final_checks, self._frame.breakers, status, inputs.gateway_age_us, inputs.is_live)
         components = self.context.components[: self.component_count]
         if self._has_settings and (stops := self._setting_changes.list_generator_changes(is_start=False)):
             islands.exclude_stopped_sources(self.tables, components, np.array(stops), self.inputs.as_of_us)

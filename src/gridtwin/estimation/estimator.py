@@ -130,7 +130,13 @@ class Estimator:
             if not 0 <= index < self._boundary.area_count:
                 raise InvalidInputError(f"area={index} does not exist; expected 0 to {self._boundary.area_count - 1}")
             self._areas[index] = Area(
-                self.system, self._boundary, self._builder, self._regions, index, self._rejects_bad_data
+                self.system,
+                self._boundary,
+                self._builder,
+                self._regions,
+                self._grid.paths,
+                index,
+                self._rejects_bad_data,
             )
         return self._areas[index]
 

@@ -33,7 +33,9 @@ def withhold_old_positions(state: State, display_age_us: int) -> State:
     if is_old.any():
         is_old &= (state.breakers["label"] != Label.UNKNOWN) & (state.breakers["flags"] & ValueFlag.OVERRIDE.value == 0)
         breakers = _withhold_rows(state.breakers, is_old, position=0, evidence_age_us=NO_AGE_US)
-        is_old = _find_expiring_rows(state.energized, display_age_us) & (state.energized["label"] == Label.INFERRED)
-        energized = _withhold_rows(state.energized, is_old, value=0, evidence_age_us=0)
-        return replace(state, breakers=breakers, energized=energized)
+        state = replace(state, breakers=breakers)
+    is_old = _find_expiring_rows(state.energized, display_age_us)
+    if is_old.any():  # Those positions may be another area's.
+        is_old &= state.energized["label"] == Label.INFERRED
+        state = replace(state, energized=_withhold_rows(state.energized, is_old, value=0, evidence_age_us=0))
     return state

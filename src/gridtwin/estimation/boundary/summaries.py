@@ -15,6 +15,7 @@ from gridtwin.estimation.network import ties
 from gridtwin.estimation.network.islands import resolve_islands
 from gridtwin.estimation.network.layout import COMPONENT_DTYPE, ISLAND_DTYPE, TIE_BRIEF_DTYPE, TIE_END_DTYPE
 from gridtwin.estimation.network.tables import TableBuilder
+from gridtwin.estimation.publication.border_paths import PATH_DTYPE, join_pockets
 
 WAKE_ROUND_INDEX = 1 << 9
 """Of the first exchange's repetition, if only some workers were idle in it."""
@@ -78,8 +79,9 @@ class GridSummary:
         """The boundary voltages from which all areas count their unknowns."""
         self.slots: ties.SlotDecisions = np.zeros(slot_count, np.uint8), np.zeros(slot_count, np.int32)
         self._briefs = np.zeros(slot_count, TIE_BRIEF_DTYPE)
-        self._area_bytes, self._tie_bytes, self._brief_bytes = map(
-            _view_bytes, (self.areas, self.tie_table, self._briefs)
+        self.paths = np.zeros(slot_count, PATH_DTYPE)
+        self._area_bytes, self._tie_bytes, self._brief_bytes, self._path_bytes = map(
+            _view_bytes, (self.areas, self.tie_table, self._briefs, self.paths)
         )
         self._assignment = _Assignment((b"", -1), {}, {}, {}, {}, {}, empty, empty, empty)
 
@@ -132,7 +134,7 @@ class GridSummary:
         ties.decide_ties(*tie_model, self.tie_table, assignment.inner_ties, self._briefs)
         records = self._brief_bytes[own_slots].tobytes(), self._tie_bytes[assignment.crossing_slots[worker]].tobytes()
         requests, suffixes, _ = await self._exchange(
-            attempt, round_index, request, [summaries, *records, components], {}
+            attempt, round_index, request, [summaries, *records, self._path_bytes[own_slots].tobytes(), components], {}
         )
         counts = self.areas["component_count"]
         starts = np.concatenate([[0], np.cumsum(counts)]).astype(np.int32)
@@ -141,9 +143,11 @@ class GridSummary:
         for peer, suffix in suffixes.items():
             suffix = _read_rows(suffix, self._brief_bytes, assignment.worker_slots[peer])
             suffix = _read_rows(suffix, self._tie_bytes, assignment.crossing_slots[peer])
+            suffix = _read_rows(suffix, self._path_bytes, assignment.worker_slots[peer])
             component_bytes[component_worker == peer] = np.frombuffer(suffix, component_bytes.dtype)
         all_components["group"] += starts[:-1].repeat(counts)
         ties.decide_ties(*tie_model, self.tie_table, assignment.crossing_ties, self._briefs)
+        join_pockets(self.paths, self._briefs, boundary.far_slot)
         islands = np.zeros(len(all_components), ISLAND_DTYPE)
         first_components = starts[boundary.slot_area]
         resolve_islands(all_components, *ties.list_links(self._briefs, boundary.tie_slots, first_components), islands)

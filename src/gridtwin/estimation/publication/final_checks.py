@@ -5,11 +5,12 @@ See journal/final-checks.md.
 
 import numpy as np
 
-from gridtwin.arrays import IndexArray, Int64Array, RecordArray
+from gridtwin.arrays import ByteArray, IndexArray, Int64Array, RecordArray
 from gridtwin.estimation.checkpoints import Section, encode_section, read_section, read_status_doubts
 from gridtwin.estimation.compilation import compile_stage
 from gridtwin.estimation.network.layout import StateTables, Tables
 from gridtwin.estimation.publication import confirmation
+from gridtwin.estimation.publication.border_paths import describe_pockets
 from gridtwin.estimation.publication.cells import CellIndex, create_cell_index, find_oldest_ages
 from gridtwin.estimation.publication.confirmation import ConfirmationHistory
 from gridtwin.estimation.publication.label_rules import check_labels
@@ -27,6 +28,7 @@ class FinalChecks(Struct):
     unfounded_count: int
     """The values that have ever broken a label rule. Each is a fault of an earlier stage."""
     _tables: Tables
+    _paths: RecordArray
     _cells: CellIndex
     _ages_us: IndexArray
     _nearer_ages_us: IndexArray
@@ -35,8 +37,11 @@ class FinalChecks(Struct):
     _latches: StatusLatches
     _widens_sigmas: bool
 
-    def __init__(self, system: System, area: int, tables: Tables, max_age_us: int, widens_sigmas: bool) -> None:
-        """`max_age_us` is the greatest age at which any reading of the grid is evidence."""
+    def __init__(
+        self, system: System, area: int, tables: Tables, paths: RecordArray, max_age_us: int, widens_sigmas: bool
+    ) -> None:
+        """`paths` (PATH_DTYPE) is the worker's. `max_age_us` is the greatest age at which any reading is evidence."""
+        self._paths = paths
         partition, self._tables, self._widens_sigmas = system.partition, tables, widens_sigmas
         starts = {"bus": partition.bus_start, "branch": partition.branch_start, "breaker": partition.breaker_start}
         self._keys = {kind: list_element_keys(system, kind, slice(*starts[kind][area : area + 2])) for kind in starts}
@@ -67,6 +72,15 @@ class FinalChecks(Struct):
 
 
 @compile_stage
+def describe_paths(
+    checks: FinalChecks, reports: RecordArray, gateway_status: ByteArray, gateway_age_us: IndexArray, is_live: bool
+) -> None:
+    """Write the area's rows of the worker's `paths`, before the exchange of topology."""
+    latches = checks._latches.latches
+    describe_pockets(checks._tables, reports, latches, gateway_status, gateway_age_us, is_live, checks._paths)
+
+
+@compile_stage
 def check_state(
     checks: FinalChecks,
     state: StateTables,
@@ -84,7 +98,7 @@ def check_state(
     withhold_doubted_reports(checks._latches, checks._tables, state, tie_table, ages_us, as_of_us)
     checks.unfounded_count += check_labels(checks._cells, state, settings, quantities, reports, tie_table)
     withhold_unsupported_energization(
-        checks._tables, tie_table, is_grid_silent, state, checks._nearer_ages_us, checks._is_isolated
+        checks._tables, tie_table, checks._paths, is_grid_silent, state, checks._nearer_ages_us, checks._is_isolated
     )
     if checks._widens_sigmas:
         if is_live:

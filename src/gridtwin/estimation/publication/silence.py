@@ -40,6 +40,20 @@ def _is_withheld(status: int, is_superseded: bool) -> bool:
     return status == _SILENT or (status == _LATE and is_superseded)
 
 
+@compile_helper
+def find_withheld_gateways(
+    tables: Tables, gateway_status: ByteArray, gateway_age_us: RecordArray, is_withheld: BoolArray
+) -> None:
+    """Set `is_withheld`, which is False, for the gateways whose values a live version withholds."""
+    has_late_gateway = False
+    for status in gateway_status:
+        has_late_gateway |= status == _LATE
+    if has_late_gateway:
+        _find_superseded_gateways(tables, gateway_age_us, is_withheld)
+    for gateway in range(len(is_withheld)):
+        is_withheld[gateway] = _is_withheld(gateway_status[gateway], is_withheld[gateway])
+
+
 @compile_inline
 def is_tie_withheld(record: RecordArray) -> bool:
     """Return whether the area of a tie end withholds the values of its bus."""
