@@ -1,11 +1,11 @@
 """Completes the estimator's doubts in an expanded group.
 
 The estimator needs only one hypothesis for a flow that has ended: an open branch end, or one open switch. It would
-leave the other switches that may have opened instead as observed.
+leave the other switches that may have opened instead as observed. The same holds for a flow across open switches.
 """
 
-from gridtwin.arrays import FloatArray
-from gridtwin.estimation.compilation import compile_helper
+from gridtwin.arrays import FloatArray, RecordArray
+from gridtwin.estimation.compilation import compile_helper, compile_inline
 from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.state import Reason
 from gridtwin.topology.cells import (
@@ -64,6 +64,11 @@ def _judge_terminals(
     return are_sound
 
 
+@compile_inline
+def _is_report_doubted(row: RecordArray, position: int) -> bool:
+    return bool(row["position"] != position and (row["reason"] == CONTRADICTED or row["flags"] & CONFLICT != 0))
+
+
 @compile_helper
 def _doubt_series_switches(group: Group, scratch: Scratch, state: StateTables) -> None:
     """Doubt the closed switches that are in series with one whose closed report the estimator has not accepted."""
@@ -76,7 +81,7 @@ def _doubt_series_switches(group: Group, scratch: Scratch, state: StateTables) -
         switch = group.switches[index]
         row = state.breakers[switch.breaker]
         if scratch.positions[index] == CLOSED:
-            is_doubted = row.position != CLOSED and (row.reason == CONTRADICTED or row.flags & CONFLICT != 0)
+            is_doubted = _is_report_doubted(row, CLOSED)
             for node in (switch.from_node, switch.to_node):
                 visits[node].first_count += 1
                 visits[node].is_marked |= is_doubted
@@ -90,6 +95,51 @@ def _doubt_series_switches(group: Group, scratch: Scratch, state: StateTables) -
                 is_growing |= not (first.is_marked and second.is_marked)
                 first.is_marked = second.is_marked = True
                 verdicts[index] = DOUBTED
+
+
+@compile_helper
+def _mark_manual_paths(group: Group, scratch: Scratch, first: int, second: int) -> None:
+    """Set bit 1 of `first_count` in component `first`, and bit 2 in `second`.
+
+    Each spreads across open switches without a sensor, to the components without a terminal.
+    """
+    visits, is_growing = scratch.visits, True
+    for node in range(len(group.nodes)):
+        visits[node].first_count = (node == first) + 2 * (node == second)
+    while is_growing:
+        is_growing = False
+        for index in range(len(group.switches)):
+            switch = group.switches[index]
+            ends = visits[switch.from_node].component, visits[switch.to_node].component
+            for side in range(2 if switch.is_manual and scratch.positions[index] == OPEN else 0):
+                near, far = visits[ends[side]], visits[ends[1 - side]]
+                if far.terminal_count == 0 and ends[1 - side] not in (first, second):
+                    is_growing |= near.first_count & ~far.first_count != 0
+                    far.first_count |= near.first_count
+
+
+@compile_helper
+def _doubt_parallel_switches(group: Group, scratch: Scratch, state: StateTables) -> None:
+    """Doubt the open switches that could carry the flow of one whose open report the estimator has not accepted.
+
+    Several in series count only if none has a sensor, because one crew may have closed them all.
+    """
+    visits = scratch.visits
+    for doubted in range(len(group.switches)):
+        switch = group.switches[doubted]
+        first, second = int(visits[switch.from_node].component), int(visits[switch.to_node].component)
+        is_doubted = scratch.positions[doubted] == OPEN and _is_report_doubted(state.breakers[switch.breaker], OPEN)
+        if not is_doubted or first == second:
+            continue
+        _mark_manual_paths(group, scratch, first, second)
+        for index in range(len(group.switches)):
+            other = group.switches[index]
+            near, far = visits[other.from_node].component, visits[other.to_node].component
+            sides = visits[near].first_count, visits[far].first_count
+            is_parallel = near in (first, second) and far in (first, second)
+            is_parallel |= other.is_manual and min(sides) > 0 and sides[0] | sides[1] == 3
+            if is_parallel and near != far and index != doubted and scratch.positions[index] == OPEN:
+                scratch.verdicts[index] = scratch.verdicts[doubted] = DOUBTED
 
 
 @compile_helper
@@ -113,6 +163,7 @@ def review_expanded_group(
         if scratch.visits[node].component == node and state.buses[group.nodes[node].bus, 0].value > LIVE_VOLTAGE_PU:
             doubt_dead_stubs(group, scratch, readings, node)
     _doubt_series_switches(group, scratch, state)
+    _doubt_parallel_switches(group, scratch, state)
     has_doubt = has_verdict = False
     for index in range(len(group.switches)):
         switch = group.switches[index]
