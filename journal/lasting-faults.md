@@ -75,7 +75,7 @@ are undecidable by their twins, and 460680 remains. Several of the first 304 wer
 - **Trips that move no reading.** cb-14006 (5.5 s) is behind a frozen gateway, and so is a branch of 0.8 MW in `field_storm` (7.4 s). Seed 12 has an unmetered one of 0.5 MW with both statuses stuck (12.9 s).
   In seed 15, 31 MW move to a parallel path whose meters are all at the frozen gateway. The checker counts its flows from 8 s after it.
   It counts these trips because other faults are near, and a twin may have no other fault.
-- **Instance 460680.** The checker exempts its wrong position, but not the voltage that is inferred through it. An unrelated load that the model lacks rules out a twin.
+- **Instance 460680.** The checker exempts its wrong position, but not the voltage that is inferred through it. An unrelated load that the model lacks rules out a twin, [unless that has it too](undecidable-cases.md).
 - **Instance 720053.** Its breaker is wrong for 6.3 s. Its best twin misses one reading by 3.01 sigma, just beyond the limit of 3.
 - **Slow flushes on a meshed grid.** In instance 460330, whose telemetry is correct, dozens of breakers are unknown for seconds, and the coverage is 66%, as before these changes. [The cause](#independent-test) is a rule for late statuses.
 - **Late searches.** A search takes 63 solves on average, and no kind of hypothesis dominates them.
@@ -91,7 +91,7 @@ cut off and in which no delivered voltage is live. That is the definition of `in
 and the value false for good. A checkpoint now lists each reading whose latest step exceeds 10 sigma and would leave no outlier as an error, and the adopting worker searches.
 In a replay of the storm, an area has 0.008 such records on average, and at most 3. 30 failovers after steps of sensors on the ring had no false value for over 1 s, even before.
 
-**Buses without sensors (E31, open).** Of 72 operations before one to three such buses, in 1 to 10 areas, 8 left a wrong energization for over 2.5 s, and at most 3.5 s. Each has a silent gateway
+**Buses without sensors (E31, [fixed later](border-paths.md)).** Of 72 operations before one to three such buses, in 1 to 10 areas, 8 left a wrong energization for over 2.5 s, and at most 3.5 s. Each has a silent gateway
 and a border between two such buses, which then support each other. Refusing that support would withhold every idle bus without a sensor beyond a border. An exact answer needs
 the paths' ages in the exchange of islands.
 

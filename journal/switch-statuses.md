@@ -62,10 +62,15 @@ A cluster of two workers ran `case30` with double busbars, and a client compared
 | Study cases of the split grid in all three formats | Their power flows have the true lowest voltage within 0.0001 pu |
 | The demo on 200 buses, and three diagrams with single and double busbars | Readable, and the flows of the single busbars balance |
 | A client of release 0.4.0, on a model of couplers | It [could not decode the versions](substation-cost.md#the-sparse-encoding); fixed |
-| The coupler is closed again, and its report of `open` stands | **Open, as T7.** Its 37 MW are shown as 0 for as long as the report lasts. |
+| The coupler is closed again, and its report of `open` stands | T7: its 37 MW were shown as 0 for as long as the report lasted |
 
 In T7, an open disconnector of either bay could carry the same flow if it were closed, so the readings do not exclude the report, and the processor doubts only those disconnectors. A stuck status sensor
 on that coupler is doubted with them. Treating a report alike would withhold a correct one whenever a disconnector's status sticks.
+
+That is now accepted, because nothing tells the two apart. `_doubt_parallel_switches` doubts every open switch that joins the same two parts as a doubted opening, and every series of
+open switches without sensors that does. It changes labels only, and sets no `conflict`, so the report is not overruled and applies again once the flow ends.
+Giving reports a gateway-wide hypothesis in the search was not tried: it would cost solves, and leave out the statuses of a second gateway.
+`test_parallel_switches.py` has the coupler alone and with its two disconnectors.
 
 T3's replay (seed 3, 11 to 16 s) has no violation now, and had been deleted. `tests/known_bugs/test_substations.py` replays two windows that still fail: the dead bay of seed 2, and false flows for 1.9 s
 in seed 3, whose cause was not traced. Over 35 s, the seeds now have 2 and 24 violations.

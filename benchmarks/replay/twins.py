@@ -39,7 +39,7 @@ from gridtwin.verification.reference import estimate_reference, wrap_angle
 from gridtwin.verification.summary import Findings
 
 MAX_MISFIT_SIGMAS = 3.0
-MAX_FIT_COUNT = 12
+MAX_FIT_COUNT = 60
 PRIOR_SIGMA_RATIO = 300.0
 
 

@@ -153,7 +153,7 @@ class Timeline:
         self._settings["value"] = system.sensors.kind[self._is_setting] == SensorKind.GENERATOR_STATUS
         self.load_p_mw = np.array(system.grid.buses.load_p_mw)
         self.due_times_s = np.zeros(len(system.sensors))
-        self._values = np.zeros(len(system.sensors))
+        self.true_values = np.zeros(len(system.sensors))
         self._update_truth()
 
     @property
@@ -184,7 +184,7 @@ class Timeline:
 
     def freeze_sensors(self, *sensor_ids):
         for sensor_id in sensor_ids:
-            value = self._values[self.sensor_ids == sensor_id].item()
+            value = self.true_values[self.sensor_ids == sensor_id].item()
             self.filters[sensor_id] = lambda _, value=value: value
 
     def scan_sensors(self):
@@ -220,9 +220,9 @@ class Timeline:
         values[on_bus] = buses[sensors.element_index[on_bus], sensors.kind[on_bus]]
         values[on_end] = ends[sensors.element_index[on_end], sensors.side[on_end], sensors.kind[on_end] - 4]
         values[self._is_setting] = self._settings["value"]
-        has_moved = np.abs(values - self._values) > np.nan_to_num(np.fmax(3 * sensors.sigma, sensors.deadband))
+        has_moved = np.abs(values - self.true_values) > np.nan_to_num(np.fmax(3 * sensors.sigma, sensors.deadband))
         self.due_times_s[has_moved & np.isnan(sensors.scan_period_s)] = 0.0
-        self._values, flows = values, ends[:, :, :2].reshape(-1, 4)
+        self.true_values, flows = values, ends[:, :, :2].reshape(-1, 4)
         self.truths.append(Truth(self.time_s, is_closed, flow.is_energized, buses, flows, self._settings.copy()))
 
     def _send_readings(self):
@@ -231,7 +231,7 @@ class Timeline:
         due = np.flatnonzero((self.due_times_s < self.time_s + 1e-6) & is_online[sensors.gateway_index])
         periods_s = np.where(sensors.is_on_change, 25.0, np.nan_to_num(sensors.scan_period_s, nan=REPORT_PERIOD_S))
         self.due_times_s[due] = self.time_s + periods_s[due]
-        values, is_exact = self._values[due], IS_DISCRETE[sensors.kind[due]]
+        values, is_exact = self.true_values[due], IS_DISCRETE[sensors.kind[due]]
         is_exact = is_exact | (self.has_zero_clamp & (np.abs(values) < 1e-6))
         noisy = values + sensors.sigma[due] * self._random.standard_normal(len(due))
         noisy = np.where(sensors.kind[due] == SensorKind.VOLTAGE_PU, np.abs(noisy), noisy)
