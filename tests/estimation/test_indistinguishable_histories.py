@@ -67,6 +67,7 @@ def test_one_noisy_reading_of_the_only_voltage_behind_a_transformer_equals_a_mov
     assert (np.abs(cells["value"] - true_pu) <= COVERING_SIGMAS * cells["sigma"]).all()
     assert abs(cells["value"][-1] - twin_pu) <= cells["sigma"][-1]
     del timeline.filters["v8"]
+    timeline.advance(0.2)  # Until the next reading.
     assert abs(timeline.advance(0.3).buses[bus, 0]["value"] - true_pu) < abs(error_pu) / 2
 
 
