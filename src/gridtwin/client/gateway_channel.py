@@ -123,6 +123,13 @@ class Channel:
             return now_s - max(item.sent_s, self._get_retry_time_s(), self._response_time_s) - 2 * self.lag_s
         return 0.0
 
+    def get_earliest_timeout_s(self, now_s: float) -> float:
+        """Return a time before which `get_response_wait_s` cannot exceed `timeout_s`, whatever is sent meanwhile."""
+        for item in self.in_flight.values():
+            silence_end_s = max(item.sent_s, self._response_time_s) + self.timeout_s
+            return min(silence_end_s, item.sent_s + SLOW_NODE_FACTOR * self.timeout_s)
+        return now_s + self.timeout_s
+
     def _get_retry_time_s(self) -> float:
         connection = self.link.connection
         return self.retry_time_s if connection is None else max(self.retry_time_s, connection.retry_time_s)

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import structlog
 
 from gridtwin.client.gateway_addresses import AddressBook
-from gridtwin.client.gateway_channel import LIVE_TIMEOUT_S, MAX_LIVE_AGE_S, SPOOL_DELAY_S, Item, LiveChannel, Receipt
+from gridtwin.client.gateway_channel import MAX_LIVE_AGE_S, SPOOL_DELAY_S, Item, LiveChannel, Receipt
 from gridtwin.client.gateway_clock import ClockJudge
 from gridtwin.client.gateway_clock_verdicts import ClockStamp
 from gridtwin.client.gateway_cold_segments import ColdSegments
@@ -214,7 +214,7 @@ class Delivery:
             live.send_queued(now_s)
         has_replay = replay.source is not None or replay.queue or replay.link.is_open or self.cold_segments.segments
         if live.link.is_open:
-            if live.in_flight or live.undecided_items or not live.link.is_settled:
+            if live.undecided_items or not live.link.is_settled or live.get_earliest_timeout_s(now_s) <= now_s:
                 live.link.handle_tick(now_s)
             if live.link.connection is not None and self.judge.take_sample_turn():
                 live.link.connection.request_cluster_time()
@@ -226,9 +226,9 @@ class Delivery:
             if has_sensor_table and (items := self._take_unspooled(now_s - SPOOL_DELAY_S)):
                 items += () if self.is_reachable else self._take_unspooled(now_s)
                 self._spool_task = asyncio.create_task(self._spool_in_background(items))
-        if live.link.is_settled and not (live.queue or live.undecided_items or has_replay or replay.queue):
-            oldest_s = next(iter(live.in_flight.values())).sent_s if live.in_flight else now_s
-            self.next_tick_s = oldest_s + LIVE_TIMEOUT_S  # No batch, sent or not, can time out earlier.
+        # Ticks must not multiply when acknowledgements are slow, or they would keep a busy process saturated.
+        if not (live.link.is_changing or live.queue or live.undecided_items or has_replay or replay.queue):
+            self.next_tick_s = live.get_earliest_timeout_s(now_s)
 
     def open_links(self) -> None:
         self.live.link.open()

@@ -33,8 +33,8 @@ MAX_SILENCE_FACTOR = 2.0
 """Limits the timeout for a node that sends nothing, as a multiple of the shortest timeout and of the longest recent
 silence. A gateway's voltages turn unknown once it is 1 s late."""
 SILENCE_HALF_LIFE_S = 10.0
-TIMEOUT_DECAY = 0.997
-"""For each tick without a timeout."""
+TIMEOUT_HALF_LIFE_S = 9.0
+"""A lengthened timeout decays while none expires."""
 STANDBY_DELAY_S = 1.0
 STANDBY_DELAY_FACTOR = 2.0
 """A standby connection opens after this multiple of the last handshake's duration, if that is longer. So it does not
@@ -73,7 +73,7 @@ class LinkOwner(Protocol):
     def has_batches_in_flight(self) -> bool: ...
 
     def request_tick(self) -> None:
-        """The link is no longer settled."""
+        """The link needs the next tick."""
 
     def is_prompt(self) -> bool:
         """Return whether this process runs its ticks on time, and the last acknowledgement had its usual delay."""
@@ -86,7 +86,7 @@ class LinkOwner(Protocol):
 
 
 class Link:
-    """The owner calls `handle_tick` every few milliseconds while the link is open.
+    """While the link is open and not settled, the owner calls `handle_tick` at least once in each `timeout_s`.
 
     When a replica fails, the TLS handshakes of all its gateways would take seconds. So the live link opens a standby
     connection in advance, keeps the connections that it leaves, and doubles its timeout with each switch. It follows a
@@ -118,6 +118,7 @@ class Link:
         self._adopt_primary_addresses()
         self._get_ssl_context = get_ssl_context
         self._min_timeout_s = self._timeout_s = timeout_s * random.uniform(1.0, 1.25)
+        self._decayed_at_s = 0.0
         self._standbys: dict[Address, Connection] = {}
         self._attempts: dict[asyncio.Task[None], Address] = {}
         self._attempt_count = 0
@@ -131,6 +132,11 @@ class Link:
         self._move_target: Address | None = None
         """Of a Move for which the link had no connection."""
         self._silence_s = self._peak_silence_s = self._peak_time_s = 0.0
+
+    @property
+    def is_changing(self) -> bool:
+        """Whether a switch or a move is in progress, which needs every tick."""
+        return self.connection is None or self._must_switch or self._move is not None or bool(self._attempt_count)
 
     def open(self, delay_s: float = 0.0) -> None:
         if not self.is_open:
@@ -173,7 +179,7 @@ class Link:
 
     def handle_tick(self, now_s: float) -> None:
         if self._needs_switch(now_s):
-            self.is_settled = False
+            self.is_settled, self._decayed_at_s = False, now_s
             # In a process with many clients, a slow attempt may only be waiting for this process's own threads.
             if now_s >= self._next_attempt_s and not (self._attempts and has_handshake_backlog()):
                 self._attempt_fallbacks(now_s)
@@ -184,7 +190,8 @@ class Link:
             self._lengthen_timeout()
             self._attempt_count, self._next_attempt_s = 0, now_s
         if not self.is_settled:
-            self._timeout_s = max(self._min_timeout_s, self._timeout_s * TIMEOUT_DECAY)
+            decay, self._decayed_at_s = math.exp2((self._decayed_at_s - now_s) / TIMEOUT_HALF_LIFE_S), now_s
+            self._timeout_s = max(self._min_timeout_s, decay * self._timeout_s)
             if self._move is not None:
                 self._advance_move(self._move[0], now_s - self._move[1], now_s)
             self._has_standby = self._has_standby or self._prepare_standby(now_s)
@@ -271,6 +278,7 @@ class Link:
 
     def _lengthen_timeout(self) -> None:
         self._timeout_s = min(2 * self._timeout_s, MAX_TIMEOUT_FACTOR * self._min_timeout_s)
+        self._decayed_at_s = time.monotonic()
 
     def _leave_connection(self, is_move: bool = False) -> None:
         connection, self.connection, self._move = self.connection, None, None
