@@ -1,6 +1,6 @@
 """Samples the main thread of each log node, scanner and gateway process by its CPU time.
 
-A sampler outside the process also counts the time for which a thread waits for a core, which misleads on a busy machine.
+An external sampler also counts the time for which a thread waits for a core, which misleads on a busy machine.
 Usage: PYTHONPATH=this_directory PROFILE_DIRECTORY=output gridtwin bench ...
 It samples while the file `output/enabled` exists. `print_profile.py` creates that file and prints the result.
 The time of a C function counts for the line that called it, or for the next Python function that starts.
