@@ -35,7 +35,13 @@ serve_jobs(str, run_job)
     ],
 )
 def test_a_larger_model_runs_less_at_once(bus_count, branch_count, expected):
-    assert plan_concurrency(SimpleNamespace(buses=range(bus_count), branches=range(branch_count))) == expected
+    grid = SimpleNamespace(buses=range(bus_count), branches=range(branch_count))
+    assert plan_concurrency(grid, grid) == expected
+
+
+def test_merged_nodes_leave_room_for_the_solver_and_a_second_job():
+    model = SimpleNamespace(buses=range(368_321), branches=range(427_545))
+    assert plan_concurrency(model, SimpleNamespace(buses=range(47_607), branches=range(61_760))) == (2, 2, True)
 
 
 @pytest.mark.parametrize("is_busy", [False, True])

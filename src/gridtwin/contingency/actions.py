@@ -20,6 +20,9 @@ class Outage:
     generator_indices: list[int] = field(default_factory=list)
     bus_indices: list[int] = field(default_factory=list)
 
+    def list_branches(self) -> list[int]:
+        return [branch for branch, _ in self.end_positions]
+
 
 class ActionResolver:
     def __init__(self, system: System) -> None:

@@ -4,6 +4,7 @@ import math
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from gridtwin.arrays import BoolArray
 from gridtwin.contingency.actions import Outage
@@ -59,11 +60,11 @@ def describe_assumptions(
 def _describe_positions(
     result: wire.WhatIfResult, system: System, case: Case, assumed: Assumptions, is_relevant: BoolArray
 ) -> None:
-    def describe_end(end: tuple[int, int]) -> tuple[Any, Any, bool]:
-        source = "model" if case.is_closed[end] == model_status[end] else "de_energized_bus"
-        source = "last_report" if assumed.is_end_reported[end] else source
-        source = "de_energized_bus" if assumed.is_end_isolating[end] else source
-        return "closed" if case.is_closed[end] else "open", source, bool(is_relevant[end])
+    def describe_ends(*ends: NDArray[Any]) -> tuple[Any, ...]:
+        source = np.where(case.is_closed[ends] == model_status[ends], "model", "de_energized_bus")
+        source = np.where(assumed.is_end_reported[ends], "last_report", source)
+        source[assumed.is_end_isolating[ends]] = "de_energized_bus"
+        return np.where(case.is_closed[ends], "closed", "open").tolist(), source.tolist(), is_relevant[ends].tolist()
 
     breakers, is_unlisted, model_status = (
         system.breakers,
@@ -71,13 +72,13 @@ def _describe_positions(
         get_model_end_statuses(system).T,
     )
     is_unlisted[breakers.side, breakers.branch_index] = False
-    for row in np.flatnonzero(assumed.is_end_assumed[breakers.side, breakers.branch_index]).tolist():
-        name, end = system.sensors.id[breakers.sensor_index[row]], (breakers.side[row], breakers.branch_index[row])
-        result.assumed_breakers.append(wire.AssumedBreaker(name.decode(), *describe_end(end)))
-    result.assumed_branch_ends = [
-        wire.AssumedBranchEnd(int(case.grid.branches.id[row]), "to" if side else "from", *describe_end((side, row)))
-        for row, side in np.argwhere(is_unlisted.T).tolist()
-    ]
+    rows = np.flatnonzero(assumed.is_end_assumed[breakers.side, breakers.branch_index])
+    names = [name.decode() for name in system.sensors.id[breakers.sensor_index[rows]].tolist()]
+    columns = describe_ends(breakers.side[rows], breakers.branch_index[rows])
+    result.assumed_breakers = list(map(wire.AssumedBreaker, names, *columns))
+    rows, sides = np.nonzero(is_unlisted.T)
+    columns = case.grid.branches.id[rows].tolist(), np.where(sides, "to", "from").tolist(), *describe_ends(sides, rows)
+    result.assumed_branch_ends = list(map(wire.AssumedBranchEnd, *columns))
     if items := result.assumed_breakers:
         result.assumptions.append(
             f"{len(items)} unknown breakers are in their last reported position, or else the model's, as far as the "
@@ -93,9 +94,11 @@ def _describe_positions(
 
 def _describe_buses(result: wire.WhatIfResult, state: State, base: BaseCase, is_near: BoolArray) -> None:
     energized, is_energized = state.energized, base.solution.is_energized
-    rows = np.flatnonzero((energized["label"] == Label.UNKNOWN) | ((energized["value"] == 1) & ~is_energized))
+    nodes = base.case.nodes
+    members = nodes.find_nodes((energized["label"] == Label.UNKNOWN) | ((energized["value"] == 1) & ~is_energized))
+    rows = nodes.bus_index[members]
     reasons = [Reason(reason).name.lower() for reason in energized["reason"][rows].tolist()]
-    columns = base.case.grid.buses.id[rows].tolist(), is_energized[rows].tolist(), reasons, is_near[rows].tolist()
+    columns = nodes.id[members].tolist(), is_energized[rows].tolist(), reasons, is_near[rows].tolist()
     result.assumed_buses = list(map(wire.AssumedBus, *columns))
     if len(rows):
         result.assumptions.append(

@@ -14,10 +14,10 @@ from numpy.typing import DTypeLike, NDArray
 
 from gridtwin.arrays import BoolArray, ByteArray, ComplexArray, FloatArray, IndexArray
 from gridtwin.contingency import factorization, islands, newton
+from gridtwin.contingency.coupler_flows import CouplerFlows
 from gridtwin.contingency.hints import Hints
-from gridtwin.model.graph import find_components
 from gridtwin.model.grid import Branches, BranchKind, Grid
-from gridtwin.model.power_flow import MIN_VOLTAGE_PU, CouplerNetwork, compute_branch_admittance, sum_by_index
+from gridtwin.model.power_flow import MIN_VOLTAGE_PU, compute_branch_admittance, sum_by_index
 from gridtwin.model.tables import compute_group_starts, invert_permutation, select_rows
 from gridtwin.protocol.what_if import Mode
 
@@ -50,7 +50,7 @@ class _Structure:
     node_bus: IndexArray
     graph: newton.Graph
     pattern: factorization.Pattern
-    couplers: CouplerNetwork
+    couplers: CouplerFlows
 
 
 @dataclass(frozen=True)
@@ -73,11 +73,12 @@ def _analyze_buses(bus_count: int, end_bytes: bytes) -> tuple[IndexArray, island
     return factorization.order_vertices(bus_count, ends[0], ends[1]), islands.create_bus_graph(bus_count, ends)
 
 
-def _create_structure(grid: Grid, ends: IndexArray, is_merged: BoolArray) -> _Structure:
+def _create_structure(grid: Grid, ends: IndexArray, is_merged: BoolArray, is_internal: BoolArray) -> _Structure:
     buses = grid.buses
-    node_count, bus_node = find_components(len(buses), ends[0, is_merged], ends[1, is_merged])
+    bus_node = islands.label_islands(len(buses), ends, is_merged)
+    node_count, (bus_position, bus_graph) = int(bus_node.max()) + 1, _analyze_buses(len(buses), ends.tobytes())
     # A node is eliminated where its last bus would be.
-    bus_position, node_position = _analyze_buses(len(buses), ends.tobytes())[0], np.zeros(node_count, np.int32)
+    node_position = np.zeros(node_count, np.int32)
     np.maximum.at(node_position, bus_node, bus_position)
     order = np.argsort(node_position)
     bus_node, node_bus = invert_permutation(order)[bus_node], invert_permutation(bus_position)[node_position[order]]
@@ -87,14 +88,17 @@ def _create_structure(grid: Grid, ends: IndexArray, is_merged: BoolArray) -> _St
     shunt = sum_by_index(bus_node, buses.shunt_conductance_pu - 1j * buses.shunt_susceptance_pu, node_count)
     graph = newton.Graph(end_node, incident_start, incident_ends, end_node.ravel()[incident_ends ^ 1], shunt)
     pattern = factorization.create_pattern(incident_start, graph.neighbours)
-    return _Structure(bus_node, node_bus, graph, pattern, CouplerNetwork(grid, np.flatnonzero(is_merged)))
+    return _Structure(
+        bus_node, node_bus, graph, pattern, CouplerFlows(grid, bus_graph, bus_node, is_merged, is_internal)
+    )
 
 
 class Network:
     """The branches of a case, its islands and its factorized Jacobian. Call `set_topology` after any switching."""
 
-    def __init__(self, grid: Grid, is_closed: BoolArray, mode: Mode) -> None:
-        self._grid, self.mode = grid, mode
+    def __init__(self, grid: Grid, is_closed: BoolArray, mode: Mode, is_internal: BoolArray) -> None:
+        """`is_internal` is that of `ModelNodes`."""
+        self._grid, self.mode, self._is_internal = grid, mode, is_internal
         self.hints: Hints | None = None
         self._switched_rows: tuple[int, ...] = ()
         self._change: tuple[int, ...] = (0,)
@@ -154,7 +158,9 @@ class Network:
             self.island_count += 1
 
     def _reset_structure(self) -> None:
-        self.structure = _create_structure(self._grid, self.ends, self.is_conducting & self._is_coupler)
+        self.structure = _create_structure(
+            self._grid, self.ends, self.is_conducting & self._is_coupler, self._is_internal
+        )
         self._jacobian, node_count = self.create_jacobian(self._block_dtype), len(self.structure.node_bus)
         self._flags = self._solved_flags = np.full(node_count, 255, np.uint8)
         self._references, self._response = np.zeros(0, np.int32), np.zeros((node_count, 2))

@@ -33,16 +33,18 @@ WIDE_AREA_FRACTION = 0.1
 
 
 def describe_outcome(result: wire.WhatIfResult, system: System, state: State, base: BaseCase, outcome: Outcome) -> None:
-    grid, solution = base.case.grid, outcome.solution
+    grid, solution, nodes = base.case.grid, outcome.solution, base.case.nodes
     result.steps, result.lost_mw = outcome.steps, outcome.lost_mw
-    result.lost_bus_count = int((base.solution.is_energized & ~solution.is_energized).sum())
+    result.lost_bus_count = len(nodes.find_nodes(base.solution.is_energized & ~solution.is_energized))
     restored_mw = outcome.supplied_mw[solution.is_energized & ~base.solution.is_energized]
     result.restored_mw = round(float(np.maximum(restored_mw, 0).sum()), 3)
-    rows = np.flatnonzero(solution.is_energized)
-    rows = rows[np.argsort(grid.buses.id[rows])]
-    islands, first_rows, bus_counts = np.unique(solution.island_index[rows], return_index=True, return_counts=True)
+    rows = nodes.find_nodes(solution.is_energized)
+    node_island = solution.island_index[nodes.bus_index[rows]]
+    bus_counts = np.bincount(node_island)
+    islands, lowest_ids = np.flatnonzero(bus_counts), np.full(len(bus_counts), np.iinfo(np.int64).max)
+    np.minimum.at(lowest_ids, node_island, nodes.id[rows])
     load_mw = np.bincount(solution.island_index, np.maximum(outcome.supplied_mw, 0))[islands].round(3)
-    columns: Any = (grid.buses.id[rows[first_rows]].tolist(), bus_counts.tolist(), load_mw.tolist())
+    columns: Any = (lowest_ids[islands].tolist(), bus_counts[islands].tolist(), load_mw.tolist())
     result.islands = [wire.Island(*island) for island in zip(*columns, strict=True)]
     result.island_count = len(islands)
 
@@ -100,7 +102,8 @@ def _describe_flows(result: wire.WhatIfResult, state: State, base: BaseCase, out
     earlier_mva = np.where(is_compared, base.solution.flow_mva + base.offset_mva, base.flow_mva)
     change_mva = np.nan_to_num(np.abs(flow_mva - earlier_mva)).max(axis=0)
     is_loading_changed = np.abs(loading_percent - base_percent) > MIN_LOADING_CHANGE_PERCENT
-    rows = np.flatnonzero((change_mva > MIN_FLOW_CHANGE_PU * grid.base_mva) | is_loading_changed)
+    is_changed = (change_mva > MIN_FLOW_CHANGE_PU * grid.base_mva) | is_loading_changed
+    rows = np.flatnonzero(is_changed & ~base.case.nodes.is_internal)
     rows = np.setdiff1d(rows, _describe_flow_bounds(result, base, outcome, flow_mva))
     result.flow_change_count = len(rows)
     rows = rows[np.argsort(-change_mva[rows], kind="stable")[:MAX_FLOW_CHANGE_COUNT]]
@@ -132,6 +135,7 @@ def _describe_flow_bounds(
     # Where nothing changes, a ring whose split the version does not show stays as unknown as it was.
     node = case.network.structure.bus_node[get_branch_ends(case)[0, rows]]
     is_changed = np.isin(node, node[np.abs(flow_mva[0] - base.flow_mva[0])[rows] > resolution_mva])
+    is_changed &= ~case.nodes.is_internal[rows]
     is_open = is_changed & (np.hypot(*(bounds[1] - bounds[0])) > resolution_mva + 2 * case.flow_sigma_mva[rows])
     rows, bounds, largest_mva = rows[is_open], bounds[..., is_open], np.zeros(flow_mva.shape, np.complex128)
     largest_mva[:, rows] = np.hypot(*np.abs(bounds).max(axis=0))

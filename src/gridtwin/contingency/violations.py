@@ -11,11 +11,12 @@ from gridtwin.contingency.cascade import (
     Outcome,
     get_rating_voltages,
 )
+from gridtwin.contingency.case import Case
 from gridtwin.contingency.equilibrium import (
     Solution,
     get_branch_ends,
 )
-from gridtwin.model.grid import Grid, compute_rated_flows
+from gridtwin.model.grid import compute_rated_flows
 from gridtwin.model.loadings import compute_loading_bounds
 from gridtwin.model.state import Label, State
 from gridtwin.model.system import System
@@ -54,22 +55,25 @@ def compute_thresholds(base: BaseCase) -> Thresholds:
 
 
 def _list_violations(
-    grid: Grid, loading_percent: FloatArray, voltage_pu: FloatArray, published: tuple[RecordArray, RecordArray] | None
+    case: Case, loading_percent: FloatArray, voltage_pu: FloatArray, published: tuple[RecordArray, RecordArray] | None
 ) -> list[wire.LimitViolation]:
     """List the violations, worst first in each kind, with the labels of the `published` loadings and voltages."""
-    buses = grid.buses
+    buses, nodes, bus = case.grid.buses, case.nodes, case.nodes.busbar_bus
+    busbar_ids, voltage_pu = nodes.id[nodes.busbars], voltage_pu[bus]
     kinds: list[Any] = [
-        ("overload", grid.branches.id, loading_percent, loading_percent - 100),
-        ("under_voltage", buses.id, voltage_pu, (buses.min_voltage_pu - voltage_pu) * (voltage_pu > 0)),
-        ("over_voltage", buses.id, voltage_pu, voltage_pu - buses.max_voltage_pu),
+        ("overload", case.grid.branches.id, loading_percent, loading_percent - 100),
+        ("under_voltage", busbar_ids, voltage_pu, (buses.min_voltage_pu[bus] - voltage_pu) * (voltage_pu > 0)),
+        ("over_voltage", busbar_ids, voltage_pu, voltage_pu - buses.max_voltage_pu[bus]),
     ]
+    if published is not None:
+        codes = published[0]["label"], published[1]["label"][bus] if nodes.busbar_label is None else nodes.busbar_label
     violations = []
     for kind, ids, value, excess in kinds:
         rows = np.flatnonzero(excess > (0 if kind == "overload" else VOLTAGE_RESOLUTION_PU))
         rows = rows[np.argsort(-excess[rows], kind="stable")]
         labels: list[Any] = ["simulated"] * len(rows)
         if published is not None:
-            labels = [LABEL_NAMES[label] for label in published[kind != "overload"]["label"][rows].tolist()]
+            labels = [LABEL_NAMES[label] for label in codes[kind != "overload"][rows].tolist()]
         items = zip(ids[rows].tolist(), value[rows].round(4).tolist(), labels, strict=True)
         violations += [wire.LimitViolation(kind, *item) for item in items]
     return violations
@@ -89,7 +93,7 @@ def compute_loadings(base: BaseCase, solution: Solution, flow_mva: ComplexArray)
 
 def list_simulated_violations(base: BaseCase, solution: Solution, flow_mva: ComplexArray) -> list[wire.LimitViolation]:
     voltage_pu = solution.magnitude_pu * (1 if base.case.network.mode == "ac" else np.nan)
-    return _list_violations(base.case.grid, compute_loadings(base, solution, flow_mva), voltage_pu, None)
+    return _list_violations(base.case, compute_loadings(base, solution, flow_mva), voltage_pu, None)
 
 
 def list_new_violations(
@@ -110,7 +114,7 @@ def list_existing_violations(
     base_percent = compute_loadings(base, base.solution, base.flow_mva)
     grid, voltages = base.case.grid, state.buses[:, 0]
     loadings, is_bound = compute_loading_bounds(system, state, range(system.partition.area_count))
-    published = _list_violations(grid, loadings["value"], voltages["value"], (loadings, voltages))
+    published = _list_violations(base.case, loadings["value"], voltages["value"], (loadings, voltages))
     bounded_ids = set(grid.branches.id[is_bound].tolist())
     for item in published:
         item.is_lower_bound = item.kind == "overload" and item.element_id in bounded_ids
@@ -118,7 +122,7 @@ def list_existing_violations(
     is_voltage_unknown = (voltages["label"] == Label.UNKNOWN) & (base.case.network.mode == "ac")
     loading_percent = np.where(is_loading_unknown, np.fmax(base_percent, loadings["value"]), np.nan)
     voltage_pu = np.where(is_voltage_unknown, base.solution.magnitude_pu, np.nan)
-    simulated = _list_violations(grid, loading_percent, voltage_pu, None)
+    simulated = _list_violations(base.case, loading_percent, voltage_pu, None)
     keys = {(item.kind, item.element_id) for item in published}
     existing = published + [item for item in simulated if (item.kind, item.element_id) not in keys]
     return existing, {(item.kind, item.element_id): item.value for item in published + simulated}

@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from gridtwin.arrays import FloatArray, RecordArray
+from gridtwin.arrays import BoolArray, FloatArray, RecordArray
 from gridtwin.model.generation import POWER_RESOLUTION_PU
 from gridtwin.model.sensors import Position
-from gridtwin.model.state import Label, Reason
+from gridtwin.model.state import Label, Reason, take_records
 from gridtwin.model.system import System
 
 FLOW_SIGMAS = 6.0
@@ -23,13 +23,27 @@ def derive_end_statuses(system: System, branch_cells: RecordArray, positions: Re
     `branch_cells` and `positions` are `State.branches` and `State.breakers` for all areas in order.
     An end without a sensor has the model's status, unless the published flows and their reasons differ from it.
     """
-    breakers, status = system.breakers, get_model_end_statuses(system)
+    breakers, model = system.breakers, get_model_end_statuses(system)
+    status = model.copy()
     ends, has_sensor = (breakers.branch_index, breakers.side), np.zeros(status.shape, np.bool_)
     has_sensor[ends] = True
     is_unknown = positions["label"] == Label.UNKNOWN
     status[ends] = np.where(is_unknown, np.nan, positions["position"] == Position.CLOSED)
 
-    cells = branch_cells[:, :4].reshape(-1, 2, 2)
+    # Most ends of a large grid have a sensor, or are closed in the model and have none of these reasons.
+    reason = branch_cells["reason"][:, 0:4:2]
+    is_special = (reason == Reason.TOPOLOGY_UNKNOWN.value) | (reason == Reason.BREAKER_OPEN.value) | (model == 0)
+    is_special &= ~has_sensor
+    rows = np.flatnonzero(is_special[:, 0] | is_special[:, 1])
+    cells = take_records(branch_cells, rows)[:, :4].reshape(-1, 2, 2)
+    status[rows] = _apply_flows(system, cells, status[rows], has_sensor[rows], model[rows])
+    return status
+
+
+def _apply_flows(
+    system: System, cells: RecordArray, status: FloatArray, has_sensor: BoolArray, model: FloatArray
+) -> FloatArray:
+    """The axes of `cells` are the branch, the end, and P or Q."""
     tolerance = FLOW_SIGMAS * cells["sigma"] + POWER_RESOLUTION_PU * system.grid.base_mva
     has_flow, reason = (np.abs(cells["value"]) > tolerance).any(axis=2), cells["reason"][:, :, 0]
     status[~has_sensor & has_flow] = 1
@@ -40,6 +54,6 @@ def derive_end_statuses(system: System, branch_cells: RecordArray, positions: Re
     is_doubted = is_free & is_closed & (reason == Reason.TOPOLOGY_UNKNOWN)
     status[is_free & is_closed & (reason == Reason.BREAKER_OPEN)] = 0
     is_solved = np.isin(reason, (Reason.MEASURED, Reason.DETERMINED, Reason.SENSOR_REJECTED, Reason.TOPOLOGY_UNKNOWN))
-    is_doubted |= is_free & (get_model_end_statuses(system) == 0) & is_solved
+    is_doubted |= is_free & (model == 0) & is_solved
     status[is_doubted] = np.nan
     return status

@@ -145,6 +145,11 @@ def concatenate_records(parts: Sequence[RecordArray]) -> RecordArray:
     return np.concatenate([part.view(opaque) for part in parts]).view(parts[0].dtype)
 
 
+def take_records(table: RecordArray, rows: RecordArray) -> RecordArray:
+    """Return `table[rows]` for an array of indices, as fast as `concatenate_records` copies."""
+    return table.view(np.dtype((np.void, table.itemsize))).take(rows, axis=0).view(table.dtype)
+
+
 def concatenate_states(states: Sequence[State]) -> State:
     """Join area states. With every area in order, the rows are the `System`'s indices."""
     tables = ([getattr(state, table.name) for state in states] for table in fields(State))

@@ -16,7 +16,9 @@ BUDGET_BYTES = 1800 << 20
 PROCESS_BYTES = 400 << 20
 """Modules and kernels. The following sizes are for each bus and each branch."""
 NODE_ELEMENT_BYTES = 400
-SOLVER_ELEMENT_BYTES = 900
+SOLVER_MODEL_ELEMENT_BYTES = 250
+"""These two are for the model's elements, and the following for those that remain once its nodes are merged."""
+SOLVER_ELEMENT_BYTES = 650
 JOB_ELEMENT_BYTES = 1300
 """With one variant at a time."""
 VARIANT_ELEMENT_BYTES = 600
@@ -32,11 +34,12 @@ class Concurrency(NamedTuple):
     """Whether the N-1 solver's process may exist while a job runs."""
 
 
-def plan_concurrency(grid: Grid) -> Concurrency:
+def plan_concurrency(model: Grid, merged: Grid) -> Concurrency:
     """One job always runs. The remaining memory goes to the N-1 solver, then to a second job, then to variants."""
-    element_count = len(grid.buses) + len(grid.branches)
+    model_count, element_count = (len(grid.buses) + len(grid.branches) for grid in (model, merged))
     job_bytes = JOB_ELEMENT_BYTES * element_count
-    free_bytes = BUDGET_BYTES - 2 * PROCESS_BYTES - (NODE_ELEMENT_BYTES + SOLVER_ELEMENT_BYTES) * element_count
+    free_bytes = BUDGET_BYTES - 2 * PROCESS_BYTES - (NODE_ELEMENT_BYTES + SOLVER_MODEL_ELEMENT_BYTES) * model_count
+    free_bytes -= SOLVER_ELEMENT_BYTES * element_count
     if free_bytes < job_bytes:
         return Concurrency(1, 1, includes_solver=False)
     job_count = min(free_bytes // job_bytes, MAX_RUNNING_JOB_COUNT)

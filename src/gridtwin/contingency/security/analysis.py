@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, FloatArray, IndexArray, Int64Array
+from gridtwin.arrays import BoolArray, FloatArray, IndexArray
 from gridtwin.contingency.actions import Outage
 from gridtwin.contingency.cascade import BaseCase, Outcome, run_cascade
 from gridtwin.contingency.equilibrium import find_sources
@@ -54,10 +54,10 @@ class SecurityAnalysis:
         self._is_outage_assumed = np.r_[is_branch_assumed, is_assumed[generator_bus] | is_unit_assumed]
         emergency_percent = 100 * get_emergency_ratings(grid.branches) / grid.branches.rating_mva
         loading_percent, voltage_pu = compute_loadings(base, base.solution, base.flow_mva), base.solution.magnitude_pu
-        self._elements: dict[int, tuple[Any, Int64Array, FloatArray, FloatArray, BoolArray]] = {
-            OVERLOAD: ("overload", grid.branches.id, emergency_percent, loading_percent, is_branch_assumed),
-            UNDER_VOLTAGE: ("under_voltage", grid.buses.id, grid.buses.min_voltage_pu, voltage_pu, is_assumed),
-            OVER_VOLTAGE: ("over_voltage", grid.buses.id, grid.buses.max_voltage_pu, voltage_pu, is_assumed),
+        self._elements: dict[int, tuple[Any, FloatArray, FloatArray, BoolArray]] = {
+            OVERLOAD: ("overload", emergency_percent, loading_percent, is_branch_assumed),
+            UNDER_VOLTAGE: ("under_voltage", grid.buses.min_voltage_pu, voltage_pu, is_assumed),
+            OVER_VOLTAGE: ("over_voltage", grid.buses.max_voltage_pu, voltage_pu, is_assumed),
         }
         self._has_ratings = bool(np.isfinite(grid.branches.rating_mva).any())
         self.fallback_count = 0
@@ -129,11 +129,14 @@ class SecurityAnalysis:
     def _describe_outage(self, number: int, state: OutageState, max_violation_count: int | None) -> Contingency:
         is_assumed, ranked = bool(self._is_outage_assumed[number]), []
         for kind, index, value in state.violations:
-            name, ids, limits, base_values, is_element_assumed = self._elements[kind]
+            name, limits, base_values, is_element_assumed = self._elements[kind]
             limit, is_assumed = float(limits[index]), is_assumed or bool(is_element_assumed[index])
             excess = 100 * (1 - value / limit if kind == UNDER_VOLTAGE else value / limit - 1)
             numbers = round(value, 4), round(limit, 4), round(float(base_values[index]), 4)
-            ranked.append((excess, OutageViolation(name, int(ids[index]), *numbers)))
+            element_ids = (
+                [int(self._outage_ids[index])] if kind == OVERLOAD else self.base.case.nodes.list_busbar_ids(index)
+            )
+            ranked += [(excess, OutageViolation(name, element_id, *numbers)) for element_id in element_ids]
         ranked.sort(key=lambda item: -item[0])
         lost_mw = round(state.lost_load_mw, 3) * (
             state.lost_load_mw > POWER_RESOLUTION_PU * self.base.case.grid.base_mva

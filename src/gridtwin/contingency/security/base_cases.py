@@ -6,10 +6,11 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from gridtwin.arrays import BoolArray, IndexArray
-from gridtwin.contingency.actions import ActionResolver
+from gridtwin.contingency.actions import ActionResolver, Outage
 from gridtwin.contingency.cascade import BaseCase, solve_base_case
 from gridtwin.contingency.case import FINE_TOLERANCE_SCALE, Case, build_case, get_published_flows
 from gridtwin.contingency.equilibrium import Relief, expand_neighbourhood, find_equilibrium, solve_case
+from gridtwin.contingency.merging import MergedVersion, merge_nodes
 from gridtwin.contingency.outcome_report import MAX_NAMED_COUNT
 from gridtwin.contingency.relevance import find_assumed_outputs
 from gridtwin.contingency.security.analysis import SecurityAnalysis, list_outages
@@ -42,11 +43,20 @@ class PreparedAnalysis:
     summary: BaseCaseSummary
 
 
-def resolve_outages(system: System, outages: Sequence[OutageId]) -> IndexArray:
-    """Return the outage numbers, without repetitions."""
-    resolved = ActionResolver(system).resolve_actions([outage.create_action() for outage in outages])
-    generators = [len(system.grid.branches) + index for index in resolved.generator_indices]
-    return np.unique([branch for branch, _ in resolved.end_positions] + generators).astype(np.int32)
+def resolve_outages(system: System, outages: Sequence[OutageId]) -> Outage:
+    return ActionResolver(system).resolve_actions([outage.create_action() for outage in outages])
+
+
+def _merge_version(
+    system: System, state: State, outages: Sequence[OutageId] | None
+) -> tuple[MergedVersion, IndexArray | None]:
+    """Also return the numbers of `outages` on the merged buses, without repetitions."""
+    if outages is None:
+        return merge_nodes(system, state), None
+    resolved = resolve_outages(system, outages)
+    merged = merge_nodes(system, state, resolved.list_branches())
+    generators = [len(merged.system.grid.branches) + index for index in resolved.generator_indices]
+    return merged, np.unique(merged.convert_outage(resolved).list_branches() + generators).astype(np.int32)
 
 
 def _remove_reactive_limits(case: Case) -> None:
@@ -62,7 +72,10 @@ def prepare_version(
     outages: Sequence[OutageId] | None = None,
     has_reactive_limits: bool = True,
 ) -> PreparedAnalysis:
-    case, assumed = build_case(system, state, "ac")
+    model_hash, state_sha256 = system.content_hash, hash_state(state)
+    merged, requested = _merge_version(system, state, outages)
+    system, state = merged.system, merged.state
+    case, assumed = build_case(system, state, "ac", nodes=merged.nodes)
     if not has_reactive_limits:
         _remove_reactive_limits(case)
     base = solve_base_case(case, get_published_flows(state))
@@ -76,11 +89,11 @@ def prepare_version(
     is_unit_assumed = find_assumed_outputs(base, assumed)
     is_unit_assumed[unknown_units] = is_assumed[case.generators.bus_index[unknown_units]] = True
     analysis = SecurityAnalysis(base, expand_neighbourhood(case, is_assumed, 1), is_unit_assumed)
-    numbers = list_outages(base) if outages is None else resolve_outages(system, outages)
+    numbers = list_outages(base) if requested is None else requested
     summary = BaseCaseSummary(
-        version=version, as_of=format_time(as_of_us), base_state_sha256=hash_state(state), outage_count=len(numbers)
+        version=version, as_of=format_time(as_of_us), base_state_sha256=state_sha256, outage_count=len(numbers)
     )
-    summary.model_hash = system.content_hash
+    summary.model_hash = model_hash
     is_voltage_unknown = state.buses["label"][:, 0] == Label.UNKNOWN
     if not (state.buses["value"][~is_voltage_unknown, 0] > 0).any():
         summary.cannot_answer, summary.outage_count = "The version has no voltage.", 0
@@ -109,7 +122,7 @@ def _warn_of_unchecked_buses(
         "may be energized, but have no source in the base case": ~base.solution.is_energized & ~is_dead,
     }
     for cause, is_unchecked in causes.items():
-        if ids := base.case.grid.buses.id[is_unchecked].tolist():
+        if ids := base.case.nodes.list_ids(is_unchecked):
             summary.warnings.append(
                 f"{len(ids)} buses, such as {ids[:MAX_NAMED_COUNT]}, {cause}. They count as unchecked."
             )
@@ -150,7 +163,9 @@ def prepare_model(
 ) -> PreparedAnalysis:
     """The base case keeps the reactive limits too, unless that takes load shedding."""
     system, state = create_model_state(grid)
-    (case, assumed), warnings = build_case(system, state, "ac"), []
+    state_sha256, (merged, requested) = hash_state(state), _merge_version(system, state, outages)
+    grid, state = merged.system.grid, merged.state
+    (case, assumed), warnings = build_case(merged.system, state, "ac", nodes=merged.nodes), []
     case.generators.voltage_setpoint_pu[:] = assumed.model_setpoint_pu
     case.tolerance_scale = FINE_TOLERANCE_SCALE
     if has_reactive_limits:
@@ -169,11 +184,11 @@ def prepare_model(
     base = solve_base_case(case, np.full(case.is_closed.shape, complex(np.nan, np.nan)))
     base = replace(base, published_mva=get_published_flows(state))
     analysis = SecurityAnalysis(base, np.zeros(len(grid.buses), np.bool_), np.zeros(len(case.generators), np.bool_))
-    numbers = list_outages(base) if outages is None else resolve_outages(system, outages)
+    numbers = list_outages(base) if requested is None else requested
     summary = BaseCaseSummary(
         version=1,
         as_of=None,
-        base_state_sha256=hash_state(state),
+        base_state_sha256=state_sha256,
         outage_count=len(numbers),
         existing_violations=list_simulated_violations(base, base.solution, base.flow_mva),
         assumptions=["The base case is the model's power flow."],

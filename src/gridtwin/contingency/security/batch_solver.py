@@ -70,7 +70,7 @@ def _separate_coupled_buses(base: BaseCase, is_coupler: BoolArray) -> BaseCase:
     is_regulating = find_sources(case) & (case.reactive_limit == 0)
     setpoint_pu[:] = np.where(is_regulating, np.abs(case.voltage_pu[bus]), setpoint_pu) + rise_pu[bus]
     case.grid = replace(case.grid, branches=lines)
-    case.network = Network(case.grid, case.is_closed, "ac")
+    case.network = Network(case.grid, case.is_closed, "ac", case.nodes.is_internal)
     solution = solve_case(case)
     case.offset_mva = np.nan_to_num(base.flow_mva - solution.flow_mva) * case.network.is_conducting
     return BaseCase(case, solution, base.published_mva, case.offset_mva)

@@ -10,12 +10,13 @@ from gridtwin.arrays import BoolArray, ComplexArray
 from gridtwin.contingency.cascade import BaseCase, Outcome, run_cascade, solve_base_case
 from gridtwin.contingency.case import FINE_TOLERANCE_SCALE, Assumptions, build_case, get_published_flows
 from gridtwin.contingency.equilibrium import expand_neighbourhood
+from gridtwin.contingency.merging import MergedVersion, merge_nodes
 from gridtwin.contingency.outcome_report import MAX_NAMED_COUNT, compute_lost_outputs
 from gridtwin.contingency.relevance import MIN_FLOW_CHANGE_PU
 from gridtwin.contingency.setpoints import restore_limited_setpoints
 from gridtwin.contingency.study import find_obstacle, hash_state
 from gridtwin.contingency.switching.connections import ConnectionChecker, Effect
-from gridtwin.contingency.switching.operations import Operation, SettingChanger
+from gridtwin.contingency.switching.operations import Operation, SettingChanger, list_switched_branches
 from gridtwin.contingency.violations import is_worse, list_new_violations
 from gridtwin.model.grid import BranchKind, SwitchKind, get_emergency_ratings
 from gridtwin.model.power_flow import compute_branch_admittance
@@ -227,8 +228,9 @@ def check_order(
     order: SwitchingOrder,
     operations: Sequence[Operation],
     report_step: Callable[[], None] = lambda: None,
+    merged: MergedVersion | None = None,
 ) -> OrderResult:
-    """A step that fails is still applied, so the later ones show what would follow."""
+    """A step that fails is still applied, so the later ones show what would follow. `merged` is as in `run_study`."""
     result = OrderResult(
         version=version,
         as_of=format_time(as_of_us),
@@ -236,7 +238,9 @@ def check_order(
         model_hash=system.content_hash,
         verdict="cannot_answer",
     )
-    case, assumed = build_case(system, state, "ac")
+    merged = merged or merge_nodes(system, state, list_switched_branches(operations))
+    system, state, operations = merged.system, merged.state, [item.convert_rows(merged) for item in operations]
+    case, assumed = build_case(system, state, "ac", nodes=merged.nodes)
     base, is_target = solve_base_case(case, get_published_flows(state)), np.zeros(len(case.load_mva), np.bool_)
     is_target[[bus for operation in operations for bus in operation.bus_indices]] = True
     result.cannot_answer = find_obstacle(state, base, is_target)

@@ -8,6 +8,7 @@ import numpy as np
 from gridtwin.arrays import RecordArray
 from gridtwin.contingency.actions import ActionResolver, Outage, find_row
 from gridtwin.contingency.case import Case
+from gridtwin.contingency.merging import MergedVersion
 from gridtwin.contingency.network import Network
 from gridtwin.errors import GridtwinError, InvalidInputError
 from gridtwin.model.grid import UNLIMITED_MW, Grid
@@ -33,6 +34,15 @@ class Operation:
     @property
     def is_closing(self) -> bool:
         return any(self.outage.end_positions.values())
+
+    def convert_rows(self, merged: MergedVersion) -> "Operation":
+        buses = merged.nodes.bus_index[self.bus_indices].tolist()
+        row = int(merged.branch_index[self.row]) if self.is_switching else self.row
+        return Operation(self.step, buses, merged.convert_outage(self.outage), row)
+
+
+def list_switched_branches(operations: Sequence[Operation]) -> list[int]:
+    return [operation.row for operation in operations if operation.is_switching]
 
 
 def _find_position_row(rows: RecordArray, positions: RecordArray, step: OrderStep) -> int:
@@ -121,7 +131,7 @@ class SettingChanger:
             buses = replace(grid.buses, shunt_conductance_pu=shunt.real.copy(), shunt_susceptance_pu=shunt.imag.copy())
             case.grid = replace(grid, buses=buses)
         if case.grid is not grid:
-            case.network = Network(case.grid, case.is_closed, "ac")
+            case.network = Network(case.grid, case.is_closed, "ac", case.nodes.is_internal)
 
     def _set_output(self, row: int, p_mw: float) -> None:
         """The unit keeps that output, and takes no part in balancing. One that starts has the model's setpoint."""
