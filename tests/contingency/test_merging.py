@@ -130,5 +130,5 @@ def test_n_minus_1_names_every_busbar_as_on_every_node(monkeypatch):
     assert merged.keys() == whole.keys()
     assert any(row.violations for row in merged.values())
     for key, row in merged.items():
-        assert (row.status, row.lost_load_mw) == (whole[key].status, pytest.approx(whole[key].lost_load_mw, abs=0.05))
+        assert (row.outcome, row.lost_load_mw) == (whole[key].outcome, pytest.approx(whole[key].lost_load_mw, abs=0.05))
         assert get_values(row.violations) == pytest.approx(get_values(whole[key].violations), abs=1e-3)

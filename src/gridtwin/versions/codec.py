@@ -8,7 +8,8 @@ import functools
 import math
 import struct
 import threading
-from dataclasses import dataclass, replace
+from collections.abc import Sequence
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
@@ -26,6 +27,7 @@ from gridtwin.model.state import (
     SETTING_DTYPE,
     Label,
     State,
+    concatenate_records,
 )
 from gridtwin.versions import codec_kernels as kernels
 from gridtwin.versions import sparse_kernels
@@ -80,13 +82,21 @@ class Shape(NamedTuple):
         return self.setting_start + self.setting_count * SETTING_FIELD_COUNT
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass
 class Keyframe:
     shape: Shape
     image: Int64Array
     template: IndexArray
     links: IndexArray
     """Like `template`, it is empty for a dense image."""
+
+    @functools.cached_property
+    def plan(self) -> sparse_kernels.Plan:
+        counts = self.shape.bus_count, self.shape.branch_count, self.shape.source_count or 0
+        scales = get_scales(self.shape.power_exponent)
+        return sparse_kernels.Plan(
+            *sparse_kernels.create_plan(self.template, self.links, counts, len(BUS_COLUMNS), scales)
+        )
 
 
 class _Contexts(threading.local):
@@ -118,56 +128,78 @@ def encode_keyframe(state: State, base_mva: float, is_sparse: bool = False) -> t
     if not is_sparse:
         image = _quantize(state, shape)[: shape.image_size]
         return Keyframe(shape, image, _NO_LINKS, _NO_LINKS), _pack(shape, image, _NO_BASE)
-    template, positions = np.zeros(shape.template_size, np.int32), _quantize_positions(state, shape)[0]
-    links = sparse_kernels.link_cells(state.buses, state.branches, get_scales(shape.power_exponent), template)
-    first = kernels.ENERGIZED_FIELD_COUNT * shape.bus_count
-    template[shape.cell_count :][:first] = positions[:first].clip(max=np.iinfo(np.int32).max)
-    template[shape.cell_count + first :] = positions[first + 2 * shape.breaker_count :]
-    shape = shape._replace(source_count=int(links.max(initial=0)))
-    image = _quantize_sparse(state, shape, template, links)[0][: shape.image_size]
-    tail = np.concatenate([template, np.diff(links, prepend=0)], dtype=np.int64)
-    return Keyframe(shape, image, template, links), _pack(shape, image, _NO_BASE, tail)
+    template, links = np.zeros(shape.template_size, np.int32), np.zeros(shape.cell_count, np.int32)
+    source_count = sparse_kernels.create_template(_get_tables(state), get_scales(shape.power_exponent), template, links)
+    keyframe = Keyframe(shape := shape._replace(source_count=source_count), _NO_BASE, template, links)
+    keyframe.image = _quantize_sparse(state, shape, keyframe)[0][: shape.image_size]
+    return keyframe, _pack(shape, keyframe.image, _NO_BASE, sparse_kernels.join_tail(template, links))
 
 
 def encode_delta(keyframe: Keyframe, state: State) -> bytes:
     shape = keyframe.shape._replace(setting_count=len(state.settings))
     if shape.source_count is None:
         return _pack(shape, _quantize(state, shape), _get_base(keyframe, shape))
-    image, patches = _quantize_sparse(state, shape, keyframe.template, keyframe.links)
+    image, patches = _quantize_sparse(state, shape, keyframe)
     return _pack(shape, image, _get_base(keyframe, shape), patches)
 
 
 def decode_keyframe(data: bytes | memoryview) -> Keyframe:
     shape, image, tail = _unpack(data, None)
-    template, links = tail[: shape.template_size].astype(np.int32), tail[shape.template_size :].cumsum()
-    if shape.source_count is not None and (
-        len(tail) != shape.template_size + shape.cell_count
-        or links.max(initial=0) > shape.source_count
-        or links.min(initial=0) < -shape.source_count
-    ):
-        raise InvalidInputError(f"encoded keyframe does not hold the template and the links of {shape}")
-    return Keyframe(shape, image[: shape.image_size].copy(), template, links.astype(np.int32))
+    if shape.source_count is None:
+        return Keyframe(shape, image[: shape.image_size].copy(), _NO_LINKS, _NO_LINKS)
+    if len(tail) == shape.template_size + shape.cell_count:
+        template, links = np.empty(shape.template_size, np.int32), np.empty(shape.cell_count, np.int32)
+        if sparse_kernels.split_tail(tail, template, links) <= shape.source_count:
+            return Keyframe(shape, image[: shape.image_size].copy(), template, links)
+    raise InvalidInputError(f"encoded keyframe does not hold the template and the links of {shape}")
 
 
 def decode_state(keyframe: Keyframe, delta: bytes | memoryview) -> State:
-    shape, image, patches = _unpack(delta, keyframe)
-    if shape.source_count is not None:
-        shape, image = shape._replace(source_count=None), _expand_image(keyframe, image, patches)
-    stop = shape.image_size
-    start = stop - shape.setting_count * SETTING_FIELD_COUNT
-    state = State(
-        np.zeros((shape.bus_count, len(BUS_COLUMNS)), ANALOG_DTYPE),
-        np.zeros(shape.bus_count, ENERGIZED_DTYPE),
-        np.zeros((shape.branch_count, len(BRANCH_COLUMNS)), ANALOG_DTYPE),
-        np.zeros(shape.breaker_count, BREAKER_DTYPE),
-        np.zeros((len(image) - stop) // 3, REJECTION_DTYPE),
-        np.zeros(shape.setting_count, SETTING_DTYPE),
+    return _decode_area(keyframe, delta, _create_tables(*keyframe.shape[1:4]))
+
+
+def decode_states(keyframes: Sequence[Keyframe], deltas: Sequence[bytes | memoryview]) -> State:
+    """Like `concatenate_states` of each `decode_state`, without a copy of the tables."""
+    starts = np.cumsum([(0, 0, 0), *(keyframe.shape[1:4] for keyframe in keyframes)], axis=0).tolist()
+    whole, states = _create_tables(*starts[-1]), []
+    for keyframe, delta, start, stop in zip(keyframes, deltas, starts[:-1], starts[1:], strict=True):
+        buses, branches, breakers = map(slice, start, stop)
+        tables = whole.buses[buses], whole.energized[buses], whole.branches[branches], whole.breakers[breakers]
+        states.append(_decode_area(keyframe, delta, sparse_kernels.Tables(*tables)))
+    lists = [state.rejections for state in states], [state.settings for state in states]
+    return State(*whole, *map(concatenate_records, lists))
+
+
+def _create_tables(bus_count: int, branch_count: int, breaker_count: int) -> sparse_kernels.Tables:
+    return sparse_kernels.Tables(
+        np.zeros((bus_count, len(BUS_COLUMNS)), ANALOG_DTYPE),
+        np.zeros(bus_count, ENERGIZED_DTYPE),
+        np.zeros((branch_count, len(BRANCH_COLUMNS)), ANALOG_DTYPE),
+        np.zeros(breaker_count, BREAKER_DTYPE),
     )
-    tables = state.buses, state.energized, state.branches, state.breakers, state.rejections
-    kernels.restore_state(*tables, get_scales(shape.power_exponent), image, stop)
+
+
+def _get_tables(state: State) -> sparse_kernels.Tables:
+    tables = state.buses, state.energized, state.branches, state.breakers
+    return sparse_kernels.Tables._make(map(np.ascontiguousarray, tables))
+
+
+def _decode_area(keyframe: Keyframe, delta: bytes | memoryview, tables: sparse_kernels.Tables) -> State:
+    shape, image, patches = _unpack(delta, keyframe)
+    start, stop, scales = shape.setting_start, shape.image_size, get_scales(shape.power_exponent)
+    rejections = np.zeros((len(image) - stop) // 3, REJECTION_DTYPE)
+    state = State(*tables, rejections, np.zeros(shape.setting_count, SETTING_DTYPE))
+    kernels.restore_state(*(tables if shape.source_count is None else _NO_TABLES), rejections, scales, image, stop)
+    if shape.source_count is not None and not sparse_kernels.restore_state(
+        tables, scales, keyframe.template, keyframe.links, *_split_sparse_image(shape, image), patches
+    ):
+        raise InvalidInputError(f"encoded area state has a patch outside the image of {shape}")
     if shape.setting_count:
         _restore_settings(state.settings, image[start:stop].reshape(SETTING_FIELD_COUNT, -1))
     return state
+
+
+_NO_TABLES = _create_tables(0, 0, 0)
 
 
 def _get_base(keyframe: Keyframe, shape: Shape) -> Int64Array:
@@ -179,24 +211,16 @@ def _get_base(keyframe: Keyframe, shape: Shape) -> Int64Array:
     return keyframe.image[: shape.setting_start]
 
 
-def _quantize(state: State, shape: Shape, omitted_count: int = 0) -> Int64Array:
-    """Return the dense image. `omitted_count` is the number of its first integers whose tables `state` lacks."""
-    stop = shape.image_size - omitted_count
-    image = np.empty(stop + 3 * len(state.rejections), np.int64)
-    tables = state.buses, state.energized, state.branches, state.breakers, state.rejections
-    kernels.quantize_state(*tables, get_scales(shape.power_exponent), image, stop)
+def _quantize(state: State, shape: Shape) -> Int64Array:
+    """Return the image. Of a sparse one, it fills only the settings and the rejections."""
+    image = np.empty((stop := shape.image_size) + 3 * len(state.rejections), np.int64)
+    tables = (
+        (state.buses, state.energized, state.branches, state.breakers) if shape.source_count is None else _NO_TABLES
+    )
+    kernels.quantize_state(*tables, state.rejections, get_scales(shape.power_exponent), image, stop)
     if shape.setting_count:
-        start = stop - shape.setting_count * SETTING_FIELD_COUNT
-        _quantize_settings(state.settings, image[start:stop].reshape(SETTING_FIELD_COUNT, -1))
+        _quantize_settings(state.settings, image[shape.setting_start : stop].reshape(SETTING_FIELD_COUNT, -1))
     return image
-
-
-def _quantize_positions(state: State, shape: Shape) -> tuple[Int64Array, Int64Array]:
-    """Return two parts of the dense image: the energization and breakers, and the settings and rejections."""
-    dense = shape._replace(source_count=None)
-    analog_size = dense.cell_count * kernels.ANALOG_FIELD_COUNT
-    image = _quantize(replace(state, buses=state.buses[:0], branches=state.branches[:0]), dense, analog_size)
-    return image[: dense.table_size - analog_size], image[dense.table_size - analog_size :]
 
 
 def _split_sparse_image(shape: Shape, image: Int64Array) -> tuple[Int64Array, Int64Array]:
@@ -205,29 +229,13 @@ def _split_sparse_image(shape: Shape, image: Int64Array) -> tuple[Int64Array, In
     return image[:middle].reshape(2, -1), image[middle : shape.setting_start].reshape(2, -1)
 
 
-def _quantize_sparse(
-    state: State, shape: Shape, template: IndexArray, links: IndexArray
-) -> tuple[Int64Array, Int64Array]:
+def _quantize_sparse(state: State, shape: Shape, keyframe: Keyframe) -> tuple[Int64Array, Int64Array]:
     """Return the sparse image and its patches."""
     if (counts := (len(state.buses), len(state.branches), len(state.breakers))) != shape[1:4]:
         raise InvalidInputError(f"state has {counts} buses, branches and breakers, but its keyframe has {shape}")
-    positions, lists = _quantize_positions(state, shape)
-    image = np.empty(shape.setting_start + len(lists), np.int64)
-    image[shape.setting_start :], scales = lists, get_scales(shape.power_exponent)
-    tables = template, links, *_split_sparse_image(shape, image)
-    return image, sparse_kernels.encode_state(state.buses, state.branches, scales, positions, *tables)
-
-
-def _expand_image(keyframe: Keyframe, sparse: Int64Array, patches: Int64Array) -> Int64Array:
-    shape, middle = keyframe.shape, keyframe.shape.bus_count * len(BUS_COLUMNS)
-    image = np.empty(shape.table_size + len(sparse) - shape.setting_start, np.int64)
-    image[shape.table_size :] = sparse[shape.setting_start :]
-    tables = keyframe.template, keyframe.links[:middle], keyframe.links[middle:], shape.bus_count
-    if not sparse_kernels.expand_image(
-        *tables, *_split_sparse_image(shape, sparse), patches, image[: shape.table_size]
-    ):
-        raise InvalidInputError(f"encoded area state has a patch outside the image of {shape}")
-    return image
+    image, scales = _quantize(state, shape), get_scales(shape.power_exponent)
+    tables = keyframe.template, keyframe.links, keyframe.plan, *_split_sparse_image(shape, image)
+    return image, sparse_kernels.encode_state(_get_tables(state), scales, *tables)
 
 
 def _quantize_settings(settings: RecordArray, columns: Int64Array) -> None:

@@ -39,6 +39,18 @@ def get_status(item: RecordArray) -> int:
 
 
 @compile_inline_kernel
+def get_age_steps(item: RecordArray) -> int:
+    """Round up, so that evidence never looks newer than it is."""
+    return int((np.int64(item["evidence_age_us"]) + AGE_STEP_US - 1) // AGE_STEP_US)
+
+
+@compile_inline_kernel
+def get_energization_status(item: RecordArray) -> int:
+    """A decoder of release 0.4.0 keeps only the lowest byte."""
+    return int(np.int64(item["reason"]) + (np.int64(item["flags"]) << 8) + (get_age_steps(item) << 16))
+
+
+@compile_inline_kernel
 def quantize_cell(item: RecordArray, scale: float) -> tuple[int, int, int]:
     """Return the value, the sigma code and the status of an analog cell."""
     if item["label"] == 0:
@@ -101,16 +113,13 @@ def quantize_state(
         item = energized[row]
         image[offset + row] = item["value"]
         image[offset + count + row] = item["label"]
-        age_steps = (np.int64(item["evidence_age_us"]) + AGE_STEP_US - 1) // AGE_STEP_US
-        # A decoder of release 0.4.0 keeps only the lowest byte.
-        image[offset + 2 * count + row] = np.int64(item["reason"]) + (np.int64(item["flags"]) << 8) + (age_steps << 16)
+        image[offset + 2 * count + row] = get_energization_status(item)
     offset += ENERGIZED_FIELD_COUNT * count
     count = len(breakers)
     for row in range(count):
         item = breakers[row]
         image[offset + row] = item["last_report_time_us"] // 1000
-        # Rounded up, so that evidence never looks newer than it is.
-        image[offset + count + row] = (np.int64(item["evidence_age_us"]) + AGE_STEP_US - 1) // AGE_STEP_US
+        image[offset + count + row] = get_age_steps(item)
         image[offset + 2 * count + row] = item["position"]
         image[offset + 3 * count + row] = item["label"]
         image[offset + 4 * count + row] = item["reason"]
