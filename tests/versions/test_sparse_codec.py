@@ -12,10 +12,10 @@ from gridtwin.history.estimator import encode_areas
 from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.grid import has_switches
 from gridtwin.model.importers.switches import mark_switches
-from gridtwin.model.state import Label, SettingKind, State, create_unknown_state
+from gridtwin.model.state import Label, SettingKind, State, concatenate_states, create_unknown_state
 from gridtwin.pipeline.parts import PartWriter
 from gridtwin.simulator.substations import BayFinder
-from gridtwin.versions.codec import decode_keyframe, decode_state, encode_delta, encode_keyframe
+from gridtwin.versions.codec import decode_keyframe, decode_state, decode_states, encode_delta, encode_keyframe
 from tests.model.support import create_settings
 from tests.topology.support import create_substations, find_loaded_coupler, find_loaded_line, list_line_breakers
 from tests.topology.test_live import start_workers
@@ -63,6 +63,16 @@ def test_any_change_since_the_keyframe_is_kept(changed_fraction):
     for seed in range(60):
         first = create_repetitive_state(seed // 2, seed, 0.1 * (seed % 2))
         assert_same_decoding(first, create_repetitive_state(seed, seed, changed_fraction))
+
+
+@pytest.mark.parametrize("is_sparse", [False, True])
+def test_areas_decode_into_one_state(is_sparse):
+    states = [create_repetitive_state(1, 1, 0.1), create_unknown_state(0, 0, 0), create_repetitive_state(2, 2, 0.1)]
+    data, deltas = zip(*(encode_state(state, state, is_sparse) for state in states), strict=True)
+    keyframes = list(map(decode_keyframe, data))
+    whole, expected = decode_states(keyframes, deltas), concatenate_states(list(map(decode_state, keyframes, deltas)))
+    for table in fields(State):
+        assert getattr(whole, table.name).tobytes() == getattr(expected, table.name).tobytes(), table.name
 
 
 def test_keyframe_or_state_may_be_unknown_or_empty():

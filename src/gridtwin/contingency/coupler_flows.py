@@ -49,7 +49,8 @@ class CouplerFlows:
         self._network = CouplerNetwork(grid, np.flatnonzero(is_closed & has_loop[node])) if has_loop.any() else None
         self._forest = _Forest(*_span_couplers(graph, is_closed, ((bus_counts > 1) & ~has_loop)[bus_node]))
         buses, rows = grid.buses, self._forest.bus
-        self._shunt_mva = (buses.shunt_conductance_pu[rows] - 1j * buses.shunt_susceptance_pu[rows]) * grid.base_mva
+        shunt_pu = buses.shunt_conductance_pu[rows] - 1j * buses.shunt_susceptance_pu[rows]
+        self._shunt_mva = np.asarray(shunt_pu * grid.base_mva, np.complex128)
 
     def set_flows(self, grid: Grid, voltage: ComplexArray, injection_mva: ComplexArray, flow_mva: ComplexArray) -> None:
         """Complete `flow_mva`, of shape (2, branch_count), from the flows of all other branches."""

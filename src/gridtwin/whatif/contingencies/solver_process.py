@@ -5,12 +5,11 @@ import time
 import msgspec
 
 from gridtwin.contingency.security.base_cases import PreparedAnalysis, prepare_version
-from gridtwin.model.state import concatenate_states
 from gridtwin.protocol.contingencies import ContingencyRequest
 from gridtwin.runtime.jobs import prepare_child, serve_jobs
 from gridtwin.runtime.priority import Priority
 from gridtwin.runtime.process import release_freed_memory
-from gridtwin.versions.codec import decode_keyframe, decode_state
+from gridtwin.versions.codec import decode_keyframe, decode_states
 from gridtwin.whatif.contingencies.messages import AnalyzeShare, ShareResult
 from gridtwin.whatif.contingencies.runs import SHARE_SIZE
 
@@ -29,8 +28,7 @@ class ShareSolver:
         if self._prepared is None or self._prepared[0] != request:
             assert request.version is not None
             self._prepared = None
-            pairs = zip(job.keyframes, job.deltas, strict=True)
-            state = concatenate_states([decode_state(decode_keyframe(keyframe), delta) for keyframe, delta in pairs])
+            state = decode_states([decode_keyframe(keyframe) for keyframe in job.keyframes], job.deltas)
             prepared = prepare_version(job.model.load_system(), state, request.version, job.as_of_us, request.outages)
             del prepared.summary.existing_violations[MAX_EXISTING_VIOLATION_COUNT:]
             self._prepared = request, prepared
