@@ -6,6 +6,7 @@ lacks is skipped, so that one tracer serves both sides of a comparison; its phas
 """
 
 import functools
+import gc
 import inspect
 import json
 import os
@@ -18,6 +19,8 @@ import time
 import numpy as np
 
 FLUSH_INTERVAL_S = 1.0
+MIN_PAUSE_S = 0.002
+"""A longer garbage collection or step of a search is recorded."""
 HOOKS = {
     "sequencer": [
         ("gridtwin.pipeline.sequencer:_Attempt.__init__", None, "started"),
@@ -76,7 +79,19 @@ class Tracer:
         self._output = open(path, "a")  # noqa: SIM115
         self._schedstat = os.open("/proc/thread-self/schedstat", os.O_RDONLY)
         self._marks, self._search_s, self._solving_as_of_us = [], 0.0, None
+        self._collection_start_s = 0.0
+        gc.callbacks.append(self._time_collection)
         threading.Thread(target=self._flush_marks, daemon=True).start()
+
+    def _time_collection(self, phase, _):
+        if phase == "start":
+            self._collection_start_s = time.thread_time()
+        else:
+            self._add_pause("collection", time.thread_time() - self._collection_start_s)
+
+    def _add_pause(self, cause, cpu_s):
+        if cpu_s > MIN_PAUSE_S:
+            self._marks.append(("paused", cause, time.time(), cpu_s))
 
     def _flush_marks(self):
         while True:
@@ -116,7 +131,8 @@ class Tracer:
         def call(*arguments, **options):
             start_s = time.thread_time()
             result = function(*arguments, **options)
-            self._search_s += time.thread_time() - start_s
+            self._search_s += (cpu_s := time.thread_time() - start_s)
+            self._add_pause("search", cpu_s)
             return result
 
         return call

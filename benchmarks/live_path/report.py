@@ -73,13 +73,18 @@ class Trace:
         self.marks = defaultdict(lambda: defaultdict(dict))
         """By as-of time, name and node: the counters of the first such mark."""
         self.writes, self.write_intervals = defaultdict(list), []
+        self.pauses, self.round_counts = defaultdict(list), Counter()
         self.flushes = defaultdict(list)
         """By mark and node, for each entry: its time, and the start and the sending of its earliest flush."""
         for path in sorted(set(directory.glob("*.jsonl")) - set(directory.glob("clients-*"))):
             for name, as_of_us, *counters in (mark for marks in read_lines(path) for mark in marks):
                 if name in ("arrived", "visible"):
                     self.flushes[name, path.stem].append(counters)
+                elif name == "paused":
+                    if self.start_us <= 1e6 * counters[0] < self.end_us:
+                        self.pauses[path.stem.partition("-")[0], as_of_us].append(1e3 * counters[1])
                 elif name != "written":
+                    self.round_counts[as_of_us, path.stem] += name == "solved"
                     self.marks[as_of_us][name].setdefault(path.stem, 1e3 * np.array(counters))
                 elif self.start_us <= 1e6 * counters[0] < self.end_us:
                     self.writes[path.stem.rpartition("-")[0]].append(1e3 * counters[1])
@@ -192,6 +197,32 @@ class Trace:
                 print(phase, self.format_completions(rows))
         print("last to label:", *(f"{worker} {count}" for worker, count in last_workers.most_common(3)))
 
+    def print_attempts(self):
+        """Print the spread of each phase's duration, and what the slowest attempts spent beyond the usual."""
+        names, rows = [*self.phases.values()], []
+        for previous_us, as_of_us in pairwise(self.versions):
+            marks = self.marks[as_of_us]
+            workers = sorted(set.intersection(*(set(marks[name]) for name in names)))
+            if workers and marks["committed"]:
+                counters = np.array([[marks[name][worker] for name in names] for worker in workers])
+                spent, ends = np.diff(counters, axis=1), counters[:, :, WALL].max(axis=0)
+                compute = (spent[:, :, CPU] - spent[:, :, SEARCH]).max(axis=0)
+                totals = spent[:, :, [SEARCH, QUEUED]].sum(axis=1).max(axis=0)
+                last_build = max(self.get_times(as_of_us, "building"), default=np.nan) - as_of_us / 1e3
+                committed = max(self.get_times(as_of_us, "committed"))
+                walls = np.diff([as_of_us / 1e3, *ends, committed, max(self.receipts[as_of_us])])
+                counts = self.round_counts[as_of_us, workers[0]], bool(marks["paced"])
+                rows.append([(as_of_us - previous_us) / 1e3, last_build, *walls, *compute, *totals, *counts])
+        table, wall_end = np.array(rows), 4 + len(names)
+        print("interval built |", *self.phases, "commit clients | most CPU, from frames on | search queued rounds paced")
+        slowest = table[np.argsort(table[:, 0] + table[:, 2:wall_end].sum(axis=1))[-SLOWEST_STEP_COUNT:]]
+        for row in (*np.nanpercentile(table, (50, 90, 99), axis=0), *slowest):
+            print(*map(format_row, np.split(row, [2, wall_end, len(row) - 4])), sep=" | ")
+        print("pauses, count p50 max:", end="")
+        for (role, cause), durations in self.pauses.items():
+            print(f" {role} {cause} {len(durations)} {format_row(np.percentile(durations, (50, 100)))};", end="")
+        print()
+
     @staticmethod
     def format_completions(rows):
         return f"{format_row(np.median(rows, axis=0))}, {np.percentile(np.array(rows)[:, -1], 99):.0f}"
@@ -232,7 +263,7 @@ def print_loads(directory):
 
 def main():
     directory = Path(sys.argv[1])
-    sections = sys.argv[2:] or ["samples", "steps", "parts", "phases", "disks", "loads", "figures"]
+    sections = sys.argv[2:] or ["samples", "steps", "attempts", "parts", "phases", "disks", "loads", "figures"]
     trace = Trace(directory) if set(sections) - {"figures"} and any(directory.glob("clients-*")) else None
     for section in sections:
         if section == "figures":
