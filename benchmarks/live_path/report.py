@@ -214,7 +214,7 @@ class Trace:
                 counts = self.round_counts[as_of_us, workers[0]], bool(marks["paced"])
                 rows.append([(as_of_us - previous_us) / 1e3, last_build, *walls, *compute, *totals, *counts])
         table, wall_end = np.array(rows), 4 + len(names)
-        print("interval built |", *self.phases, "commit clients | most CPU, from frames on | search queued rounds paced")
+        print("interval built |", *self.phases, "commit clients | most CPU from frames on | search queued rounds paced")
         slowest = table[np.argsort(table[:, 0] + table[:, 2:wall_end].sum(axis=1))[-SLOWEST_STEP_COUNT:]]
         for row in (*np.nanpercentile(table, (50, 90, 99), axis=0), *slowest):
             print(*map(format_row, np.split(row, [2, wall_end, len(row) - 4])), sep=" | ")

@@ -3,12 +3,14 @@
 import asyncio
 import os
 import threading
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.log.blobs import PUT_CHANNEL, PutBlob
+from gridtwin.log.client import MIN_RETURN_DELAY_S, STANDBY_INTERVAL_S
 from gridtwin.log.cuts import CUT_HEADER, CUT_ITEM, MAX_LISTED_STREAM_COUNT
 from gridtwin.log.entries import MAX_PAYLOAD_BYTES, StreamKind
 from gridtwin.log.messages import LogFetch, LogStatus
@@ -136,6 +138,25 @@ async def test_a_tagged_blob_is_hedged_promptly_and_found_by_its_tag(cluster):
     for tag in (7, 9, 8):
         await cluster.blobs.put(b"manifest", TIMEOUT_S, tag=tag)
     assert await retry_call(cluster.blobs.find_highest_tag) == 9
+
+
+async def test_a_caller_soon_returns_to_its_usual_replica_unless_that_keeps_failing(cluster, monkeypatch):
+    client, clock = cluster.client, SimpleNamespace(time_s=0.0)
+    monkeypatch.setattr("gridtwin.log.client.time", SimpleNamespace(monotonic=lambda: clock.time_s))
+    monkeypatch.setattr("gridtwin.log.client.MAX_PING_DELAY_S", TIMEOUT_S)
+    usual_name = client.order_members(0, "test")[0].name
+
+    def refuse_request(request):
+        raise UnavailableError("behind")
+
+    for name in NAMES:
+        cluster._servers[name].register(PutBlob, refuse_request if name == usual_name else lambda request: 1)
+    for delay_s in (min(MIN_RETURN_DELAY_S * 2**count, STANDBY_INTERVAL_S) for count in range(7)):
+        assert await client.call(0, PutBlob(b""), int, TIMEOUT_S, channel="test") == 1
+        assert client._ping_due_s[0, "test"] == clock.time_s + delay_s
+        assert client.order_members(0, "test")[0].name != usual_name
+        clock.time_s += delay_s
+        await wait_until(lambda: client.order_members(0, "test")[0].name == usual_name)
 
 
 async def test_a_stalled_replay_write_does_not_delay_live_entries(cluster):

@@ -70,8 +70,30 @@ def add_flushes(service, until_s, readings=()):
         service._add_entry(Entry(0, 0, 0, 0, payload))
 
 
-async def test_frames_wait_for_the_flushes_that_contain_their_as_of_time():
+def create_serving_service(**options):
+    service = create_service(**options)
+    service.models.active.table.advance_time(NOW_US - 200_000)
+    return service
+
+
+async def test_a_hedge_that_waited_for_a_late_flush_costs_nothing_if_the_usual_replica_answers():
     service = create_service()
+    table = service.models.active.table
+    table.advance_areas([0], NOW_US - 200_000)
+    add_flushes(service, -0.03)
+    hedge, usual = (
+        asyncio.ensure_future(service._handle_frames(FramesRequest([area], NOW_US - 10_000, [], "", 60.0)))
+        for area in (1, 0)
+    )
+    await asyncio.sleep(0.01)
+    add_flushes(service, 0.0)
+    await usual
+    assert table.area_as_of_us.tolist() == [NOW_US - 10_000, NOW_US - 3_000_000]
+    assert (await hedge).cut == b"cut"
+
+
+async def test_frames_wait_for_the_flushes_that_contain_their_as_of_time():
+    service = create_serving_service()
     add_flushes(service, -0.03)
     response = asyncio.ensure_future(service._handle_frames(FramesRequest([0, 1], NOW_US - 10_000, [], "", 60.0)))
     await asyncio.sleep(0.03)
@@ -112,7 +134,7 @@ async def test_each_response_leaves_before_the_next_is_built():
 
 
 async def test_the_urgent_requests_of_one_attempt_expedite_the_commits_once():
-    service = create_service(expedite_commits=(expedite_commits := Mock()))
+    service = create_serving_service(expedite_commits=(expedite_commits := Mock()))
     add_flushes(service, -0.03)
     await service._handle_frames(FramesRequest([0], NOW_US - 20_000, [], "", 0.001))
     expedite_commits.assert_not_called()

@@ -27,9 +27,9 @@ from gridtwin.protocol.subscription import (
     decode_update,
 )
 
-FAILOVER_TIMEOUT_S = 0.35
+FAILOVER_TIMEOUT_S = 0.5
 """Without a later version for this long, one more node is asked for updates; the first to deliver is kept. Versions are
-normally up to 0.3 s apart, and a false alarm makes the second node send every keyframe."""
+up to 0.45 s apart before a step, whose delivery a false alarm would delay: the second node sends every keyframe."""
 LAGGING_AGE_S = 1.0
 """An update that is older than this on arrival, or has stale areas, makes the client try one more node."""
 TRIAL_DURATION_S = 0.5
