@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import random
 
 import pytest
@@ -150,3 +151,91 @@ async def test_a_pinned_blob_keeps_no_other_entry_of_its_local_segment(tmp_path,
             assert list_stored_blobs(name) == {blob: blobs[blob] for blob in pinned}
             cluster[name].store.catalog.check_integrity()
         assert sum(path.stat().st_size for path in list_files("a0")) == len(pinned) * BLOCK_BYTES
+
+
+async def archive_pinned_blobs(cluster):
+    """Archive a segment of four blobs, and return the two pinned ones. No version is published, so nothing expires."""
+    payloads = (b"pinned first", b"expired second", b"pinned third", b"expired fourth")
+    blobs = {await cluster.services["a0"]._put_blob(PutBlob(data)): data for data in payloads}
+    pinned = {blob: data for blob, data in blobs.items() if data.startswith(b"pinned")}
+    cluster.retention_state = RetentionState(0, list(pinned))
+    await cluster.wait_until_replicated(*NAMES)
+    await cluster.seal(*NAMES)
+    await archive_all(cluster)
+    await wait_until(lambda: all(len(list_blob_copies(cluster, name)) == len(pinned) for name in NAMES))
+    return pinned
+
+
+def list_blob_copies(cluster, name):
+    return sorted(cluster.get_shard_directory(name).glob("live-blobs/*.blob"))
+
+
+def is_in_archive(directory, data):
+    for path in directory.glob("archive/**/*.seg"):
+        with contextlib.suppress(FileNotFoundError):
+            if data in path.read_bytes():
+                return True
+    return False
+
+
+def is_split(cluster, name, blob):
+    return cluster[name].store.find_stored_segment(blob.stream_id, blob.index + 1).deletion == Deletion.EXPIRED
+
+
+def check_blobs(cluster, blobs):
+    for name in NAMES:
+        assert {blob: cluster[name].store.read_entry(blob.stream_id, blob.index).payload for blob in blobs} == blobs
+        cluster[name].store.catalog.check_integrity()
+
+
+async def test_a_pinned_blob_keeps_no_other_entry_of_its_archived_segment(tmp_path, monkeypatch):
+    monkeypatch.setattr(archiver, "MIN_RETENTION_STEP_S", 0.1)
+    async with create_cluster(tmp_path, retention_s=0.0) as cluster:
+        pinned = await archive_pinned_blobs(cluster)
+        assert is_in_archive(tmp_path, b"expired")
+        cluster.retention_state = RetentionState(MAX_TIME_US, list(pinned))
+        await wait_until(lambda: all(is_split(cluster, name, blob) for name in NAMES for blob in pinned))
+        await archive_all(cluster)
+        assert not is_in_archive(tmp_path, b"expired")
+        await cluster.stop(*NAMES)
+        cluster.wipe("c0")
+        await cluster.start(*NAMES)
+        await cluster.wait_until_replicated(*NAMES)
+        check_blobs(cluster, pinned)
+        cluster.retention_state = RetentionState(MAX_TIME_US, [])
+        await wait_until(lambda: not is_in_archive(tmp_path, b"pinned"))
+
+
+@pytest.mark.parametrize("fault", ["stopped", "damaged_copy"])
+async def test_an_object_stays_while_a_member_lacks_a_copy_of_its_pinned_blobs(tmp_path, monkeypatch, fault):
+    monkeypatch.setattr(archiver, "MIN_RETENTION_STEP_S", 0.1)
+    async with create_cluster(tmp_path, retention_s=0.0) as cluster:
+        pinned = await archive_pinned_blobs(cluster)
+        if fault == "stopped":
+            await cluster.stop("c0")
+        else:
+            cluster.services["c0"].archiver._live_blobs._copy_due_s = math.inf
+            flip_byte(list_blob_copies(cluster, "c0")[1], 60)
+        cluster.retention_state = RetentionState(MAX_TIME_US, list(pinned))
+        expiring = cluster.services["a0"].archiver
+        await expiring._expire_before(MAX_TIME_US, cluster.retention_state)
+        assert is_in_archive(tmp_path, b"expired")
+        await cluster.stop(*NAMES[: 2 if fault == "stopped" else 3])
+        await cluster.start(*NAMES)
+        await wait_until(lambda: all(is_split(cluster, name, blob) for name in NAMES for blob in pinned))
+        assert not is_in_archive(tmp_path, b"expired")
+        check_blobs(cluster, pinned)
+
+
+async def test_a_replica_with_a_longer_retention_adopts_its_peers_split(tmp_path, monkeypatch):
+    monkeypatch.setattr(archiver, "MIN_RETENTION_STEP_S", 0.1)
+    async with create_cluster(tmp_path, retention_s=0.0) as cluster:
+        pinned = await archive_pinned_blobs(cluster)
+        lagging, blob = cluster.services["c0"].archiver, next(iter(pinned))
+        lagging._config = replace(lagging._config, retention_s=1e6)
+        cluster.retention_state = RetentionState(MAX_TIME_US, list(pinned))
+        await wait_until(lambda: all(is_split(cluster, name, blob) for name in NAMES[:2]))
+        check_blobs(cluster, pinned)
+        await lagging.scrub_objects()
+        await wait_until(lambda: is_split(cluster, "c0", blob) and not cluster["c0"].store.damaged_segments)
+        check_blobs(cluster, pinned)

@@ -1,26 +1,18 @@
 """Open bugs of storage, recovery and keys. Each is in docs/known-issues.md."""
 
 import asyncio
-from pathlib import Path
 
 import pytest
 
 from gridtwin.client.gateway import GatewayClient
 from gridtwin.cluster.initialization import get_profile_path, initialize_cluster
 from gridtwin.cluster.supervisor import Supervisor
-from gridtwin.log import archiver
-from gridtwin.log.archiver import RetentionState
-from gridtwin.log.blobs import PutBlob
-from gridtwin.log.catalog import MAX_TIME_US
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.times import get_system_time_us, parse_time
 from gridtwin.runtime.config import EstimationConfig
 from gridtwin.runtime.profile import load_gateway_profiles
-from tests.archive.support import NAMES, archive_all
-from tests.archive.test_archive import create_cluster
 from tests.archive.test_restored_gateways import LAYOUT
 from tests.cluster.test_clock_correction import DAY_S, get_status, restart_cluster, wait_for_clock_offset
-from tests.log.harness import wait_until
 from tests.polling import TIMEOUT_S
 
 ESTIMATION = EstimationConfig(version_interval_ms=200.0)
@@ -28,21 +20,6 @@ ESTIMATION = EstimationConfig(version_interval_ms=200.0)
 
 def mark_open_bug(reason, strict=True):
     return pytest.mark.xfail(raises=AssertionError, strict=strict, reason=reason)
-
-
-@mark_open_bug("S12, S22: a pinned blob keeps its whole archived segment", strict=False)
-async def test_retention_deletes_the_other_entries_of_an_archived_segment(tmp_path, monkeypatch):
-    monkeypatch.setattr(archiver, "MIN_RETENTION_STEP_S", 0.1)
-    async with create_cluster(tmp_path, retention_s=0.0) as cluster:
-        blobs = [await cluster.services["a0"]._put_blob(PutBlob(data)) for data in (b"pinned", b"expired blob")]
-        await cluster.wait_until_replicated(*NAMES)
-        await cluster.seal(*NAMES)
-        await archive_all(cluster)
-        cluster.retention_state = RetentionState(MAX_TIME_US, blobs[:1])
-        await wait_until(lambda: all(cluster.services[name].archiver._retention_step for name in NAMES))
-        await asyncio.sleep(2)
-        paths = [path for path in Path(tmp_path / "archive").rglob("*") if path.is_file()]
-        assert not any(b"expired blob" in path.read_bytes() for path in paths)
 
 
 @mark_open_bug("C6: good readings from the wrong time keep the as-of time from going back", strict=False)

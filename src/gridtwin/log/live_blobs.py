@@ -6,16 +6,28 @@ import time
 from collections.abc import Awaitable, Callable, Collection, Mapping
 from typing import NamedTuple
 
-from gridtwin.errors import DataDeletedError, UnavailableError
+import msgspec
+
+from gridtwin.errors import DataDeletedError, GridtwinError, UnavailableError
 from gridtwin.log.blob_copies import BlobCopies
 from gridtwin.log.blobs import BlobRef, TaggedBlob
 from gridtwin.log.entries import EntryId, StreamKind
 from gridtwin.log.replica import Replica
 from gridtwin.log.segment import CorruptSegmentError
 from gridtwin.log.tagged_blobs import SERIES_COUNT, find_tagged_blobs
+from gridtwin.runtime.rpc import RpcServer
 
+CHANNEL = "log-archive"
 COPY_INTERVAL_S = 60.0
 RETRY_DELAY_S = 3.0
+PEER_TIMEOUT_S = 5.0
+
+
+class CheckLocalCopies(msgspec.Struct, array_like=True):
+    """Answered with whether the receiver's own disk has an intact record of each of these blobs."""
+
+    stream_id: int
+    indexes: list[int]
 
 
 class RetentionState(NamedTuple):
@@ -44,6 +56,33 @@ class LiveBlobs:
         """Each live blob below these indexes has a copy, unless it was archived before."""
         self._copy_due_s = 0.0
         self._copy_lock = asyncio.Lock()
+
+    def register_handlers(self, server: RpcServer) -> None:
+        server.register(CheckLocalCopies, lambda request: asyncio.to_thread(self._has_local_copies, request))
+
+    async def confirm_copies(self, stream_id: int, indexes: list[int]) -> bool:
+        """Return whether every member of the shard can read these blobs without the archive."""
+        core, request = self._replica.core, CheckLocalCopies(stream_id, indexes)
+        contacts = {status.sender for status in core.get_current_statuses(time.monotonic())}
+        if not contacts.issuperset(core.peers) or not await asyncio.to_thread(self._has_local_copies, request):
+            return False
+        try:
+            clients = [self._replica.get_peer_client(name, CHANNEL) for name in core.peers]
+            return all([await client.call(request, bool, PEER_TIMEOUT_S) for client in clients])
+        except GridtwinError:  # Release 0.4.0 does not know the request.
+            return False
+
+    def _has_local_copies(self, request: CheckLocalCopies) -> bool:
+        store, stream_id = self._replica.store, request.stream_id
+        try:
+            return all(
+                self._copies.read_entry(EntryId(stream_id, index))
+                if store.find_stored_segment(stream_id, index).is_archived
+                else store.read_entry(stream_id, index)
+                for index in request.indexes
+            )
+        except (DataDeletedError, UnavailableError):
+            return False
 
     async def fetch_state(self) -> RetentionState | None:
         """Return the state with this shard's blobs alone, and with the tagged ones that no other shard supersedes."""

@@ -44,6 +44,7 @@ SENDER_ROLES: dict[str, tuple[Role, ...]] = {
     # Served by log nodes: replication.
     "ArchiveSegment": ("log",),
     "CheckEntry": ("log",),
+    "CheckLocalCopies": ("log",),
     "FindGap": ("log",),
     "GetClockHistory": ("log",),
     "GetKnownMembership": ("log",),
