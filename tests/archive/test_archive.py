@@ -18,6 +18,7 @@ from gridtwin.errors import DataDeletedError, UnavailableError
 from gridtwin.log import archiver
 from gridtwin.log.archive import Archive
 from gridtwin.log.archiver import RetentionState
+from gridtwin.log.budget import IDLE_BYTES_PER_S, DiskBudget
 from gridtwin.log.catalog import MAX_TIME_US, Catalog
 from gridtwin.log.disk import FillForecast
 from gridtwin.log.object_stores import DirectoryObjectStore, VerifiedObjects
@@ -343,3 +344,27 @@ async def test_a_starved_budget_does_not_hold_up_archiving_until_the_alarm(tmp_p
         await archive_all(cluster)
         assert cluster.services["a0"].get_status().disk_state == "normal"
         await check_payloads(cluster, written)
+
+
+async def test_overdue_archiving_gets_a_multiple_of_the_write_rate(tmp_path, monkeypatch):
+    async def wait_forever(*_):
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr("gridtwin.log.budget.DiskBudget.run_in_thread", wait_forever)
+    async with create_cluster(tmp_path) as cluster:
+        maintenance, budget = cluster.services["a0"].maintenance, cluster["a0"].store.budget
+        await append_segments(cluster, 1)
+        await wait_until(lambda: maintenance.archiving_sealed_us < MAX_TIME_US)
+        await maintenance.adjust_budget()
+        assert budget.min_thread_bytes_per_s == 0
+        monkeypatch.setattr("gridtwin.log.maintenance.MIN_OVERDUE_AGE_S", 0.0)
+        await maintenance.adjust_budget()
+        assert budget.min_thread_bytes_per_s > maintenance._write_bytes_per_s > 0
+
+
+def test_the_floor_of_a_budget_applies_to_its_threads_but_not_to_replay():
+    with contextlib.closing(DiskBudget()) as budget:
+        budget.min_thread_bytes_per_s = 2**60
+        with budget.reserve_chunk(2**40):
+            assert budget.get_delay_s() < 0.01
+        assert budget.get_unreserved_bytes_per_s() <= IDLE_BYTES_PER_S

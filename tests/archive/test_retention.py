@@ -15,6 +15,7 @@ from gridtwin.log.blobs import PutBlob
 from gridtwin.log.catalog import MAX_TIME_US, Catalog
 from gridtwin.log.disk import DiskState
 from gridtwin.log.segment import BLOCK_BYTES, Deletion, EntryLocation, Segment
+from gridtwin.log.tagged_blobs import create_series_tag
 from gridtwin.model.times import get_system_time_us
 from gridtwin.runtime.clock import ClusterClock
 from tests.archive.support import NAMES, append_segments, archive_all, check_payloads, list_local_files
@@ -218,7 +219,7 @@ async def test_an_object_stays_while_a_member_lacks_a_copy_of_its_pinned_blobs(t
             flip_byte(list_blob_copies(cluster, "c0")[1], 60)
         cluster.retention_state = RetentionState(MAX_TIME_US, list(pinned))
         expiring = cluster.services["a0"].archiver
-        await expiring._expire_before(MAX_TIME_US, cluster.retention_state)
+        await expiring._expire_before(MAX_TIME_US, await expiring._live_blobs.fetch_state())
         assert is_in_archive(tmp_path, b"expired")
         await cluster.stop(*NAMES[: 2 if fault == "stopped" else 3])
         await cluster.start(*NAMES)
@@ -239,3 +240,18 @@ async def test_a_replica_with_a_longer_retention_adopts_its_peers_split(tmp_path
         await lagging.scrub_objects()
         await wait_until(lambda: is_split(cluster, "c0", blob) and not cluster["c0"].store.damaged_segments)
         check_blobs(cluster, pinned)
+
+
+async def test_a_tagged_blob_that_arrives_after_the_search_for_pins_does_not_expire(tmp_path):
+    """An empty replica copies old segments while it expires others, and would delete the objects of all three."""
+    async with create_cluster(tmp_path) as cluster:
+        cluster.retention_state = RetentionState(MAX_TIME_US, [])
+        expiring = cluster.services["a0"].archiver
+        state = await expiring._live_blobs.fetch_state()
+        blob = await cluster.blobs.put(b"newest bucket", tag=create_series_tag(7, 1))
+        await cluster.wait_until_replicated(*NAMES)
+        await cluster.seal(*NAMES)
+        await archive_all(cluster)
+        await expiring._expire_before(MAX_TIME_US, state)
+        assert is_in_archive(tmp_path, b"newest bucket")
+        check_blobs(cluster, {blob: b"newest bucket"})

@@ -79,6 +79,8 @@ class DiskBudget:
         self._available_s = self._reserved_s = -math.inf
         self._adjusted_s = time.monotonic()
         self._used_bytes = 0
+        self.min_thread_bytes_per_s = 0.0
+        """A floor for the work of `run_in_thread`, whatever the latency."""
 
     @property
     def bytes_per_s(self) -> float:
@@ -114,7 +116,7 @@ class DiskBudget:
             now_s = self._reserved_s = time.monotonic()
             # Unused time counts for a moment, so that a thread that wakes late still reaches the rate.
             start_s = max(self._available_s, now_s - ALLOWED_DELAY_S)
-            self._available_s = start_s + byte_count / self.bytes_per_s
+            self._available_s = start_s + byte_count / max(self.bytes_per_s, self.min_thread_bytes_per_s)
             self._used_bytes += byte_count
         if start_s > now_s:
             self._is_closed.wait(start_s - now_s)

@@ -39,9 +39,12 @@ class RetentionState(NamedTuple):
     """A version whose manifest is known to be in the log."""
     logged_positions: Mapping[int, int] = {}
     """For each series of tagged blobs, a position that is known to be in the log."""
+    blob_counts: Mapping[int, int] = {}
+    """The entries of each of a replica's blob streams that `pinned_blobs` covers. Later ones may be pinned too."""
 
 
-FetchRetentionState = Callable[[], Awaitable[RetentionState | None]]
+FetchRetentionState = Callable[[bool], Awaitable[RetentionState | None]]
+"""Its argument says whether the caller needs more than `published_us`."""
 
 
 class LiveBlobs:
@@ -86,15 +89,16 @@ class LiveBlobs:
 
     async def fetch_state(self) -> RetentionState | None:
         """Return the state with this shard's blobs alone, and with the tagged ones that no other shard supersedes."""
-        if self._fetch_state is None or (state := await self._fetch_state()) is None:
+        counts = self._get_visible_counts()
+        if self._fetch_state is None or (state := await self._fetch_state(any(counts.values()))) is None:
             return None
-        await self._search_tagged_blobs()
+        await self._search_tagged_blobs(counts)
         blobs = [blob for blob in state.pinned_blobs if blob.shard == self._replica.shard]
         for series, blob in self._tagged_blobs.items():
             position = blob.tag if series is None else -blob.tag // SERIES_COUNT
             if position >= (state.logged_version if series is None else state.logged_positions.get(series, 0)):
                 blobs.append(blob.ref)
-        return state._replace(pinned_blobs=blobs)
+        return state._replace(pinned_blobs=blobs, blob_counts=counts)
 
     async def require_copies(self, stream_id: int, end_index: int) -> None:
         """Return once the live blobs of the stream up to `end_index` have copies."""
@@ -112,8 +116,8 @@ class LiveBlobs:
         streams = self._replica.core.streams.values()
         return {stream.stream_id: stream.visible_count for stream in streams if stream.kind == StreamKind.BLOB}
 
-    async def _search_tagged_blobs(self) -> None:
-        replica, counts = self._replica, self._get_visible_counts()
+    async def _search_tagged_blobs(self, counts: dict[int, int]) -> None:
+        replica = self._replica
         manifest, series_blobs = await asyncio.to_thread(
             find_tagged_blobs, replica.store, replica.shard, counts, self._searched_counts
         )

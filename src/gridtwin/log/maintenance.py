@@ -32,6 +32,13 @@ SHORT_OF_SPACE_AGE_S = 10.0
 """On a disk that is fuller than the fraction, segments are compacted and archived at this age at the latest."""
 BACKLOG_FRACTION = 0.6
 """On a disk that is fuller than this, archiving has fallen behind, and no longer waits for the budget."""
+MIN_OVERDUE_AGE_S = 90.0
+"""Archiving is overdue while its segment is older than this, and than twice `archive_after_s`."""
+OVERDUE_RATE_FACTOR = 6
+"""While archiving is overdue, the budget's threads get at least this multiple of the live write rate. The replica that
+uploads a segment transfers it three times, and scrubbing takes up to half."""
+WRITE_RATE_WEIGHT = 0.02
+"""Of one control interval in the mean write rate."""
 COMPACTION_TAKEOVER_S = 120.0
 """How long a replica waits for the responsible peer to compact a segment before it does so itself."""
 
@@ -48,6 +55,10 @@ class Maintenance:
         self._compact_before_us = 0
         self._is_short_of_space = False
         self.has_archive_backlog = False
+        self.archiving_sealed_us = MAX_TIME_US
+        """The time at which the segment that is being archived was sealed."""
+        self._write_bytes_per_s = 0.0
+        self._write_sample = (time.monotonic(), self._store.live_written_bytes)
         self._forecast = FillForecast()
         self._awaited_since_s: dict[tuple[int, int], float] = {}
 
@@ -83,6 +94,13 @@ class Maintenance:
     async def adjust_budget(self) -> None:
         budget, latencies_s = self._store.budget, self._replica.writer.take_latencies_s()
         budget.adjust_rate(latencies_s)
+        sampled_s, sampled_bytes = self._write_sample
+        now_s, written_bytes = self._write_sample = time.monotonic(), self._store.live_written_bytes
+        bytes_per_s = (written_bytes - sampled_bytes) / max(now_s - sampled_s, CONTROL_INTERVAL_S)
+        self._write_bytes_per_s += WRITE_RATE_WEIGHT * (bytes_per_s - self._write_bytes_per_s)
+        age_s = (self._store.get_time_us() - self.archiving_sealed_us) / 1e6
+        is_overdue = age_s > max(2 * self._config.archive_after_s, MIN_OVERDUE_AGE_S)
+        budget.min_thread_bytes_per_s = OVERDUE_RATE_FACTOR * self._write_bytes_per_s if is_overdue else 0.0
         self._replica.core.replay_bytes_per_s = budget.get_unreserved_bytes_per_s()
         metrics.SYNC_SECONDS.set(max(latencies_s, default=0.0))
         metrics.BUDGET_BYTES_PER_S.set(budget.bytes_per_s)
