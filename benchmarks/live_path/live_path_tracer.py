@@ -17,8 +17,10 @@ import threading
 import time
 
 import numpy as np
+import psutil
 
 FLUSH_INTERVAL_S = 1.0
+DISK_SAMPLE_INTERVAL_S = 0.25
 MIN_PAUSE_S = 0.002
 """A longer garbage collection or step of a search is recorded."""
 HOOKS = {
@@ -179,6 +181,18 @@ def trace_steering(function, path):
     return call
 
 
+def sample_disk(path):
+    """Append the time, the bytes and requests that the machine's disks have written, and its dirty bytes."""
+    with open(path, "a", buffering=1) as output:
+        while True:
+            disks = psutil.disk_io_counters()
+            with open("/proc/meminfo") as lines:
+                dirty_bytes = sum(1024 * int(line.split()[1]) for line in lines if line.startswith("Dirty:"))
+            row = time.time(), disks.write_bytes, disks.read_bytes, disks.write_count, dirty_bytes
+            output.write(json.dumps(row) + "\n")
+            time.sleep(DISK_SAMPLE_INTERVAL_S)
+
+
 def trace_clients(path):
     from gridtwin.verification import checker
 
@@ -212,7 +226,9 @@ def install_tracer(directory, name):
     tracer = Tracer(path)
     for function_path, start_name, end_name in HOOKS.get(role, ()):
         replace_function(function_path, functools.partial(tracer.mark_calls, start_name=start_name, end_name=end_name))
-    if role == "worker":
+    if name == "sequencer-0":
+        threading.Thread(target=sample_disk, args=(os.path.join(directory, "disk.samples"),), daemon=True).start()
+    elif role == "worker":
         replace_function(SEARCH_FUNCTION, tracer.count_searches)
     elif role == "log":
         replace_function(STEERING_FUNCTION, functools.partial(trace_steering, path=path.replace(".jsonl", ".loads")))

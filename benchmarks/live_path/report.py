@@ -29,6 +29,7 @@ PARTS = (
     *(("committing", "swapped"), ("swapped", "committed"), ("notified", "served")),
 )
 SLOWEST_STEP_COUNT = 6
+STALL_PERIOD_S = 2.0
 WALL, CPU, SYSTEM, QUEUED, SEARCH = range(5)
 FIGURES = {
     "p50": "freshness_p50_ms",
@@ -68,6 +69,7 @@ def format_row(values):
 
 class Trace:
     def __init__(self, directory):
+        self.directory = directory
         self.clients = [item for path in directory.glob("clients-*.jsonl") for item in read_lines(path)]
         self.start_us, self.end_us = self.clients[0]["interval_us"]
         self.marks = defaultdict(lambda: defaultdict(dict))
@@ -227,6 +229,26 @@ class Trace:
     def format_completions(rows):
         return f"{format_row(np.median(rows, axis=0))}, {np.percentile(np.array(rows)[:, -1], 99):.0f}"
 
+    def print_stalls(self):
+        """Print the disk's traffic and its longest synchronous write, and the flushes' longest delays, over time."""
+        samples, (starts, ends) = (
+            np.array(read_lines(self.directory / "disk.samples")),
+            np.array(self.write_intervals).T,
+        )
+        edges_s = np.arange(self.start_us / 1e6, self.end_us / 1e6, STALL_PERIOD_S)
+        totals = np.array([np.interp(edges_s, samples[:, 0], column) for column in samples.T[1:]])
+        rates = np.diff(totals[:3]) / STALL_PERIOD_S / [[1e6], [1e6], [100]]
+        rows = dict(zip(("written MB/s", "read", "100 writes/s"), rates, strict=True)) | {"dirty MB": totals[3] / 1e6}
+        flushes = np.concatenate([items for (name, _), items in self.flushes.items() if name == "arrived"])
+        for name, times_s, values in (
+            ("longest write", starts / 1e3, ends - starts),
+            ("longest flush interval", flushes[:, 0], (flushes[:, 2] - flushes[:, 1]) / 1e3),
+            ("longest way to a replica", flushes[:, 0], 1e3 * flushes[:, 0] - flushes[:, 2] / 1e3),
+        ):
+            rows[name] = [values[(a <= times_s) & (times_s < b)].max(initial=0) for a, b in pairwise(edges_s)]
+        for name, values in rows.items():
+            print(f"{name}:", format_row(values))
+
     def print_disks(self):
         print("synchronous writes, count p50 p99 max:", end="")
         for shard, durations in self.writes.items():
@@ -263,7 +285,17 @@ def print_loads(directory):
 
 def main():
     directory = Path(sys.argv[1])
-    sections = sys.argv[2:] or ["samples", "steps", "attempts", "parts", "phases", "disks", "loads", "figures"]
+    sections = sys.argv[2:] or [
+        "samples",
+        "steps",
+        "attempts",
+        "parts",
+        "phases",
+        "stalls",
+        "disks",
+        "loads",
+        "figures",
+    ]
     trace = Trace(directory) if set(sections) - {"figures"} and any(directory.glob("clients-*")) else None
     for section in sections:
         if section == "figures":
