@@ -79,8 +79,10 @@ class SimulatedGateway:
         self.link_delay_us = int(behaviour["link_delay_us"])
         """A slow link is a gateway that sends everything, the time of transmission included, this much later."""
         self._start_time_us = simulation.start_time_us
-        self._epochs_us = [simulation.get_epoch_us(gateway_index, is_unset) for is_unset in (False, True)]
-        self._has_unset_clock = False
+        epochs_us = [simulation.get_epoch_us(gateway_index, is_unset) for is_unset in (False, True)]
+        # Most gateways then share one object, which stays in the processor's cache.
+        self._epochs_us = [self._start_time_us if item == self._start_time_us else item for item in epochs_us]
+        self.has_unset_clock = False
         self._epoch_us = self._epochs_us[0]
         has_exact_clock = not (behaviour["clock_offset_us"] or behaviour["unset_clock_end_us"] or self.link_delay_us)
         self._ignores_retry_delay = bool(behaviour["ignores_retry_delay"])
@@ -116,9 +118,8 @@ class SimulatedGateway:
         self.report_gap(time_us)
 
     def set_clock(self, is_unset: bool, time_us: int) -> None:
-        if is_unset != self._has_unset_clock:
-            self._has_unset_clock, self._epoch_us = is_unset, self._epochs_us[is_unset]
-            self.client.restart_reported_interval(self._epoch_us + time_us)
+        self.has_unset_clock, self._epoch_us = is_unset, self._epochs_us[is_unset]
+        self.client.restart_reported_interval(self._epoch_us + time_us)
 
     def connect(self) -> None:
         if self.is_online:
@@ -160,7 +161,7 @@ class SimulatedGateway:
 
     def _handle_acknowledgement(self, batch: Batch) -> None:
         assert self._recorder is not None
-        self._recorder.add_acknowledgement(self._row, batch.token, batch.reading_count, get_system_time_us())
+        self._recorder.add_acknowledgement(self._row, batch, get_system_time_us())
 
     def _handle_refusal(self, batch: Batch, refusal: wire.Refusal) -> None:
         if self._ignores_retry_delay:

@@ -3,7 +3,7 @@
 import numpy as np
 
 from gridtwin.arrays import IndexArray, Int64Array, RecordArray
-from gridtwin.protocol.batch import MAX_READING_COUNT
+from gridtwin.protocol.batch import MAX_READING_COUNT, Batch
 from gridtwin.simulator.encoding import DigestBuilder, describe_flush
 from gridtwin.simulator.record import FLUSH_RECORD_DTYPE, GatewayRecord, GatewaySummary
 from gridtwin.simulator.simulation import Simulation
@@ -25,10 +25,11 @@ class Recorder:
         self._gateways = gateways
         scenario = simulation.scenario
         self._flushes = np.zeros((len(gateways), scenario.flush_count), FLUSH_RECORD_DTYPE)
-        self._reading_counts = self._flushes["reading_count"]
-        self._acknowledged_at_us = self._flushes["acknowledged_at_us"]
+        self._acknowledged_at_us = np.zeros((scenario.flush_count, len(gateways)), np.int64).data
+        """By flush first, so that consecutive acknowledgements share cache lines."""
         self._is_skipped = np.ones(scenario.flush_count, bool)
-        self._partial_counts: dict[tuple[int, int], int] = {}
+        self._remaining_counts: dict[tuple[int, int], int] = {}
+        """The unacknowledged readings of each flush that the client splits, by row and flush index."""
         epoch_us = simulation.start_time_us + simulation.clock_offset_us[gateways]
         self._epoch_us = epoch_us
         # Reading back takes one request for each distinct start, so clocks that are nearly right share theirs.
@@ -48,7 +49,9 @@ class Recorder:
         """Record the content of one flush of every gateway; `newest_us` holds offsets. Another thread may call this."""
         self._live.add_offered(flushes, readings, np.arange(len(flushes), dtype=np.int32))
         self._is_skipped[flush_index] = False
-        counts = self._reading_counts[:, flush_index] = flushes["end"] - flushes["start"]
+        counts = self._flushes["reading_count"][:, flush_index] = flushes["end"] - flushes["start"]
+        for row in np.flatnonzero(counts > MAX_READING_COUNT).tolist():
+            self._remaining_counts[row, flush_index] = int(counts[row])
         self._flushes["newest_event_time_us"][:, flush_index] = np.where(
             (counts > 0) & ~flushes["has_unset_clock"], self._epoch_us + newest_us, 0
         )
@@ -63,18 +66,18 @@ class Recorder:
         self._backlog.add_offered(describe_flush(readings), readings, np.array([row], np.int32))
         self._pending_backlog.add((row, token))
 
-    def add_acknowledgement(self, row: int, token: int | BacklogToken, reading_count: int, now_us: int) -> None:
-        if not isinstance(token, int):
+    def add_acknowledgement(self, row: int, batch: Batch, now_us: int) -> None:
+        if not isinstance(token := batch.token, int):
             self._pending_backlog.discard((row, token))
-            self._backlog_reading_count += reading_count
+            self._backlog_reading_count += batch.reading_count
             self._backlog_end_us = now_us
             return
-        if self._reading_counts[row, token] > MAX_READING_COUNT:  # The client has split this flush.
-            reading_count += self._partial_counts.pop((row, token), 0)
-            if reading_count < self._reading_counts[row, token]:
-                self._partial_counts[row, token] = reading_count
+        if self._remaining_counts and (row, token) in self._remaining_counts:
+            self._remaining_counts[row, token] -= batch.reading_count
+            if self._remaining_counts[row, token] > 0:
                 return
-        self._acknowledged_at_us[row, token] = now_us
+            del self._remaining_counts[row, token]
+        self._acknowledged_at_us[token, row] = now_us
 
     def add_refusal(self, row: int, token: int | BacklogToken, now_us: int) -> None:
         if isinstance(token, int):
@@ -91,6 +94,7 @@ class Recorder:
     def build_record(self, cpu_cores: float) -> GatewayRecord:
         """Call this once, after the last response."""
         traffic, flushes = self._simulation.traffic, self._flushes
+        flushes["acknowledged_at_us"] = np.asarray(self._acknowledged_at_us).T
         is_incomplete = (flushes["acknowledged_at_us"] == 0) | (flushes["rejected_count"] > 0)
         is_incomplete &= (flushes["reading_count"] > 0) | self._is_skipped
         for flush_index in np.flatnonzero(is_incomplete.any(axis=0)).tolist():

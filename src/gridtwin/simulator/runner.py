@@ -6,6 +6,7 @@ import gc
 import math
 import os
 import signal
+import threading
 import time
 from collections import deque
 from collections.abc import Iterator, Mapping
@@ -24,7 +25,7 @@ from gridtwin.model.system import get_gateway_areas
 from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol.batch import READING_SIZE
 from gridtwin.protocol.gateway_tls import has_handshake_backlog
-from gridtwin.runtime.process import raise_open_file_limit
+from gridtwin.runtime.process import collapse_huge_pages, raise_open_file_limit
 from gridtwin.runtime.profile import ConnectionProfile, load_gateway_profiles
 from gridtwin.simulator.compilation import warm_up_traffic
 from gridtwin.simulator.encoding import encode_flushes
@@ -142,6 +143,8 @@ class GatewayProcess:
                     generation = loop.run_in_executor(executor, self._generate_flush, next_index)
                 if flush_index <= scenario.get_offset_us(0) // interval_us:
                     start_cpu_s, start_s = time.process_time(), time.monotonic()
+                if flush_index == 0:  # The connections exist now, and most of a flush's time is cache and TLB misses.
+                    threading.Thread(target=collapse_huge_pages, daemon=True).start()
                 if flush_index >= replay_index:
                     replay_index = math.inf
                     self._awaiting_replay.extend(self._gateways)
@@ -177,7 +180,8 @@ class GatewayProcess:
                 if not is_online:
                     gateway.go_offline()
                     continue
-                gateway.set_clock(has_unset_clock, end_us - interval_us)
+                if has_unset_clock != gateway.has_unset_clock:
+                    gateway.set_clock(has_unset_clock, end_us - interval_us)
                 if not gateway.is_online:
                     gateway.go_online(end_us - interval_us)
                     self._unconnected.append(gateway)

@@ -61,6 +61,8 @@ CONNECT_TIME_S = 0.008
 """The time that a process needs to connect one gateway with TLS."""
 STANDBY_TIME_S = 0.045
 """The same for its TLS standby connection, which is paced. Real gateways have had theirs since long before a storm."""
+MAX_TLS_GATEWAYS_PER_PROCESS = 375
+"""With TLS, a flush takes a process's event loop up to 0.13 ms on a full machine. Real gateways share no loop."""
 FIRST_VERSION_TIMEOUT_S = 120.0
 CHECK_TIMEOUT_S = 1800.0
 LOG_TAIL_LENGTH = 3000
@@ -192,8 +194,13 @@ class Benchmark:
             for path in Path(supervisor.config.data_directory).glob("*.log"):
                 shutil.copy(path, self.output_directory / f"node-{path.name}")
 
+    def _count_gateway_processes(self) -> int:
+        scenario = self._scenario
+        tls_count = min(math.ceil(scenario.grid.gateway_count / MAX_TLS_GATEWAYS_PER_PROCESS), get_core_count() // 2)
+        return max(scenario.traffic.process_count, tls_count * scenario.cluster.tls)
+
     def _start_participants(self, config_path: Path, has_remote_servers: bool) -> None:
-        gateway_count, client_count = self._scenario.traffic.process_count, self._scenario.clients.process_count
+        gateway_count, client_count = self._count_gateway_processes(), self._scenario.clients.process_count
         participants = [Participant("gateways", index, gateway_count) for index in range(gateway_count)]
         participants += [Participant("clients", index, client_count) for index in range(client_count)]
         participants += [
@@ -225,7 +232,7 @@ class Benchmark:
                 self._wait_until(get_system_time_us() + 50_000)
         scenario = self._scenario
         gateway_s = CONNECT_TIME_S + STANDBY_TIME_S * scenario.cluster.tls
-        connect_s = gateway_s * scenario.grid.gateway_count / min(scenario.traffic.process_count, get_core_count())
+        connect_s = gateway_s * scenario.grid.gateway_count / min(self._count_gateway_processes(), get_core_count())
         run = Run(scenario, self._seed, math.ceil(time.time() + START_DELAY_S + connect_s) * 1_000_000)
         for process in self._processes.values():
             assert process.stdin is not None
