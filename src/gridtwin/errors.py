@@ -23,6 +23,12 @@ class DataDeletedError(GridtwinError):
     """The data is older than the retention time, or an administrator has accepted its loss."""
 
     code = "deleted"
+    EXPIRY_CAUSE = "are older than log.retention_s"
+
+    @property
+    def is_expiry(self) -> bool:
+        """Whether retention has deleted the data. Only the message crosses an RPC boundary."""
+        return self.EXPIRY_CAUSE in str(self)
 
 
 class AuthenticationError(GridtwinError):

@@ -102,6 +102,12 @@ class LogConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_de
     archive_after_s: float = 86400.0
     retention_s: float | None = None
     """Readings, versions and answers are deleted for good at this age, in the archive too. Without it, never."""
+    audit_retention_s: float | None = None
+    """Audit records are deleted for good at this age, which is at least `retention_s`. Without it, never."""
+    forgets_expired_answers: bool = False
+    """Also deletes the keys of the answers that `retention_s` has deleted, about 80 bytes each. It is off because the
+    ID of such a what-if then gets status 404 instead of the documented 410. Turn it on where nothing may outlive the
+    retention time without bound; see journal/life-cycle.md."""
 
     @property
     def archive_locations(self) -> list[str]:

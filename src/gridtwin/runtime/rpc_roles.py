@@ -46,7 +46,7 @@ SENDER_ROLES: dict[str, tuple[Role, ...]] = {
     "CheckEntry": ("log",),
     "CheckLocalCopies": ("log",),
     "FindGap": ("log",),
-    "GetClockHistory": ("log",),
+    "GetClockHistory": ("log", "api"),
     "GetKnownMembership": ("log",),
     "ListSalvageableOverrides": ("log",),
     "LogEntries": ("log",),
