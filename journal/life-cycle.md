@@ -43,6 +43,32 @@ What went wrong on the way:
 - Tombstones for what the newest version names were not enough after a loss. In the first test on a real cluster, the alarm list pointed at a later entry of a lost
   stream, and asked for a retry for ever. Lost entries cannot be listed, so the acceptance leaves a replicated marker. With it, a complete replica that lacks a blob says that it is lost.
 
+## What outlives retention
+
+A bucket of the index is logged again with each of its answers, and its newest copy is pinned. With 1,024 buckets and an answer every few seconds, nearly every segment of results holds
+such a copy for an hour or more. In a rehearsal of the soak, the archive of results therefore never shrank, while that of readings levelled.
+
+| Option for an archived segment with pinned blobs | Outcome |
+|---|---|
+| Write the pinned blobs again, and move their references | Manifests and stored cuts name blobs, and never change |
+| The last replica to split deletes the object | If all three ask at once, none is the last, and the object leaks. Ranks fix that, but not for replicas with different objects. |
+| **Delete once every member confirms a copy on its own disk** | Chosen. It is symmetric, and needs no new stored state: the copies in `live-blobs/` existed. A member of 0.4.0 does not confirm. |
+
+**The audit log** is promised for ever, so deleting needs a setting. API nodes copy each other's trails by file number and offset, and so do backups. An expired file therefore becomes an empty one, which every
+reader already handles; its cost is one directory entry for 4 MiB. An API node has no record of elapsed time, and its disk can be new, so it takes the earliest horizon of the log nodes. Two nodes share an
+archived file's object. Each empties its own file first, and the object goes an hour later. The marker of an archived file now holds the time of its newest record, because a peer may have deleted the object by then.
+
+**The index of answers** turns an expired answer into status 410, and prevents a second answer.
+
+| Option | Outcome |
+|---|---|
+| Stop pinning old runs | A backup would take such a run for one that expired during the copy, and start again for ever. The run with the newest alarm list would need an exception. |
+| A version in each bucket below which no answer may be stored | Exact, but every caller would have to name its version, and 0.4.0 would drop the field |
+| **Remove a run from its bucket once all of its answers have expired, in two successive passes** | Chosen. It reads no clock, the alarm list's pinned blob keeps its run, and the format is unchanged. |
+
+An answer is stored after its version, and a pass takes 2.8 hours, over two steps of the horizon, so the version has gone when the key does. That can fail if the version is on another shard
+whose retention an outage has extended; the question is then computed again from the same inputs. A lost answer is not an expired one, and keeps its key. It is off by default, because a what-if's ID then gets 404.
+
 ## Backups
 
 | Option | Outcome |
