@@ -36,7 +36,7 @@ from gridtwin.model.system import System
 from gridtwin.runtime.process import release_freed_memory
 from gridtwin.telemetry.layout import STATUS_LOOKBACK_US
 from gridtwin.topology.reduction import ReductionCache
-from gridtwin.versions.codec import encode_delta, encode_keyframe
+from gridtwin.versions.codec import Keyframe, encode_delta, encode_keyframe
 
 VERSION_OFFSETS_US = (0, -1_200_000, -3_600_000, 1_200_000, 3_600_000)
 """A past state uses the newest versions whose as-of times are at most these offsets from its time. The first is its
@@ -70,6 +70,8 @@ class Version:
     """Of the whole grid."""
     checkpoints: Sequence[bytes] = ()
     """Of each area. A version of release 0.3.0 or earlier has empty ones."""
+    sparse_keyframes: Sequence[tuple[Keyframe, bytes]] = ()
+    """A past state's answer refers to these, because a sparse keyframe takes five times as long as a delta."""
 
 
 class EstimatorCache:
@@ -370,10 +372,11 @@ def _create_empty_state(system: System) -> State:
     return state
 
 
-def encode_areas(system: System, whole: State) -> EncodedAreas:
+def encode_areas(system: System, whole: State, keyframes: Sequence[tuple[Keyframe, bytes]] = ()) -> EncodedAreas:
+    """`keyframes` are those of a version of `system`, if they are to be used instead of new ones."""
     answer, is_sparse = EncodedAreas([], []), has_sparse_versions(system.grid)
-    for state in split_state(system, whole):
-        keyframe, data = encode_keyframe(state, system.grid.base_mva, is_sparse)
+    for area, state in enumerate(split_state(system, whole)):
+        keyframe, data = keyframes[area] if keyframes else encode_keyframe(state, system.grid.base_mva, is_sparse)
         answer.keyframes.append(data)
         answer.deltas.append(encode_delta(keyframe, state))
     return answer

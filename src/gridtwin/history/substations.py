@@ -1,7 +1,6 @@
 """Past states of a node-breaker system, which are computed on its reduced system like live ones."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import replace
 
 import numpy as np
 
@@ -44,8 +43,7 @@ class ReducedPastEstimate(PastEstimate):
         for area, frame in frames.items():
             compact.reduce_frame(area, frame, needs)
         for version in filter(None, versions):
-            for area, state in enumerate(split_state(system, version.state)):
-                compact.list_published_needs(area, state, needs)
+            compact.list_published_needs(version.state, needs)
         self._reduction = reduction = cache.reductions.get_reduction(system, needs >= Need.USEFUL)
         self._base_states = {} if base is None else dict(enumerate(split_state(system, base.state)))
         self._reduced_frames: dict[int, Mapping[int, Frame]] = {}
@@ -63,9 +61,8 @@ class ReducedPastEstimate(PastEstimate):
     def _contract_version(self, version: Version | None) -> Version | None:
         if version is None:
             return None
-        states = enumerate(split_state(self._reduction.groups.system, version.state))
-        state = concatenate_states([self._reduction.contract_state(*item) for item in states])
-        return replace(version, state=state)
+        areas = range(self._reduction.system.partition.area_count)
+        return Version(version.as_of_us, self._reduction.contract_state(areas, version.state), version.checkpoints)
 
     def add_base_frames(self, base_frames: Mapping[int, Frame]) -> None:
         super().add_base_frames(self._reduce_frames(base_frames))

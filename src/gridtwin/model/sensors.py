@@ -145,6 +145,8 @@ def compute_max_reading_age_us(sensors: Sensors, rows: IndexArray | slice = slic
     that is longer. For a sensor that reports on change, the age counts from the event time up to which its gateway
     has reported without a sequence gap.
     """
+    if np.isnan(sensors.scan_period_s[rows]).all():
+        return np.full(len(sensors.kind[rows]), MAX_READING_AGE_US, np.int64)
     is_scanned = ~IS_DISCRETE[sensors.kind[rows]] & ~sensors.is_on_change[rows]
     period_us = np.where(is_scanned, np.nan_to_num(sensors.scan_period_s[rows]) * 1e6, 0.0).round().astype(np.int64)
     return np.maximum(period_us + SCAN_DELIVERY_ALLOWANCE_US, MAX_READING_AGE_US)

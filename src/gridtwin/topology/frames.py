@@ -193,6 +193,17 @@ def report_bays(group: Group, scratch: Scratch, reports: RecordArray, reduced: R
     return USEFUL if has_unknown and fresh_age_us < 0 and need != REQUIRED else need
 
 
+@compile_helper
+def copy_kept_reports(tables: AreaTables, reports: RecordArray, reduced_reports: RecordArray) -> None:
+    for row in range(len(reports)):
+        target = tables.breaker_rows[row]
+        if target >= 0:
+            reduced_reports[target] = reports[row]
+            if tables.normal_positions[row] != UNKNOWN and reports[row].evidence == NO_REPORT:
+                report = reduced_reports[target]
+                report.evidence, report.position = OVERRIDE, tables.normal_positions[row]
+
+
 @compile_entry
 def reduce_frame(
     tables: AreaTables,
@@ -206,13 +217,7 @@ def reduce_frame(
     """Fill the reduced frame's tables, and each group's item of `needs`, also if it is expanded."""
     for row in range(len(quantities)):
         reduced_quantities[tables.quantity_rows[row]] = quantities[row]
-    for row in range(len(reports)):
-        target = tables.breaker_rows[row]
-        if target >= 0:
-            reduced_reports[target] = reports[row]
-            if tables.normal_positions[row] != UNKNOWN and reports[row].evidence == NO_REPORT:
-                report = reduced_reports[target]
-                report.evidence, report.position = OVERRIDE, tables.normal_positions[row]
+    copy_kept_reports(tables, reports, reduced_reports)
     for index in range(len(tables.groups)):
         group, is_compact = get_group(tables, index), not tables.groups[index].is_expanded
         needs[index] = report_bays(group, scratch, reports, reduced_reports, is_compact)

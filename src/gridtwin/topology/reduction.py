@@ -1,12 +1,14 @@
 """Converts frames and states between a system and its reduced form."""
 
+import itertools
+from collections.abc import Iterator
 from dataclasses import replace
 
 import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, FloatArray, RecordArray
 from gridtwin.errors import InvalidInputError
-from gridtwin.model.frame import BREAKER_EVIDENCE_DTYPE, NO_AGE_US, QUANTITY_DTYPE, Evidence, Frame, RejectionReason
+from gridtwin.model.frame import BREAKER_EVIDENCE_DTYPE, QUANTITY_DTYPE, Evidence, Frame, RejectionReason
 from gridtwin.model.grid import get_end_buses
 from gridtwin.model.sensors import ElementType, SensorKind
 from gridtwin.model.settings import SETTING_ELEMENT_TYPES
@@ -17,16 +19,15 @@ from gridtwin.model.state import (
     BUS_COLUMNS,
     ENERGIZED_DTYPE,
     REJECTION_DTYPE,
-    Label,
-    Reason,
     SettingKind,
     State,
     ValueFlag,
     create_unknown_area_state,
+    create_unknown_state,
 )
 from gridtwin.model.system import System
 from gridtwin.model.tables import find_rows
-from gridtwin.topology import frames, layout, states
+from gridtwin.topology import contraction, frames, layout, states
 from gridtwin.topology.assumptions import withhold_assumed_isolations
 from gridtwin.topology.groups import SwitchGroups, localize_rows, map_bus_quantities, map_end_breakers
 from gridtwin.topology.positions import MIN_POWER_PU, Readings, StateTables
@@ -38,6 +39,15 @@ _NO_ROWS = np.zeros(0, REJECTION_DTYPE)
 
 def _get_tables(state: State) -> StateTables:
     return StateTables(*map(np.ascontiguousarray, (state.buses, state.energized, state.branches, state.breakers)))
+
+
+def split_tables(system: System, state: State, areas: range) -> Iterator[StateTables]:
+    """Yield a view of each of `areas`, which `state` holds."""
+    partition, (buses, energized, branches, breakers) = system.partition, _get_tables(state)
+    starts = np.column_stack([partition.bus_start, partition.branch_start, partition.breaker_start])
+    for start, stop in itertools.pairwise((starts[areas.start : areas.stop + 1] - starts[areas.start]).tolist()):
+        bus_rows, branch_rows, breaker_rows = map(slice, start, stop)
+        yield StateTables(buses[bus_rows], energized[bus_rows], branches[branch_rows], breakers[breaker_rows])
 
 
 class Reduction:
@@ -214,37 +224,26 @@ class Reduction:
         needs[group[group >= 0]] = np.maximum(needs[group[group >= 0]], layout.Need.SUSPECT)
         return settings
 
-    def list_published_needs(self, area: int, state: State, needs: ByteArray) -> None:
-        """Raise to REQUIRED the area's items of `needs` whose groups `contract_state` could not describe if compact."""
-        area_needs = needs[self.groups.group_start[area] :]
-        states.list_published_needs(self._areas[area], self._scratch, _get_tables(state), area_needs)
+    def list_published_needs(self, state: State, needs: ByteArray) -> None:
+        """Raise to REQUIRED the `needs` of the groups of the whole grid's `state` that need to be expanded for it."""
+        areas, starts = range(len(self._areas)), self.groups.group_start.tolist()
+        for area, tables in zip(areas, split_tables(self.groups.system, state, areas), strict=True):
+            contraction.list_published_needs(self._areas[area], self._scratch, tables, needs[starts[area] :])
 
-    def contract_state(self, area: int, state: State) -> State:
-        """Return a published `state` in the rows of the reduced system."""
-        result, reduced = create_unknown_area_state(self.system.partition, area), self._reduced
-        states.contract_state(self._areas[area], self._scratch, _get_tables(state), _get_tables(result))
-        self._contract_reports(area, state.breakers, result.breakers)
+    def contract_state(self, areas: range, state: State) -> State:
+        """Return a published `state`, which holds `areas`, in the rows of the reduced system."""
+        partition, reduced = self.system.partition, self._reduced
+        starts = partition.bus_start, partition.branch_start, partition.breaker_start
+        result = create_unknown_state(*(int(start[areas.stop] - start[areas.start]) for start in starts))
+        sources, targets = split_tables(self.groups.system, state, areas), split_tables(self.system, result, areas)
+        for area, source, target in zip(areas, sources, targets, strict=True):
+            reports = (np.empty(len(tables.breakers), BREAKER_EVIDENCE_DTYPE) for tables in (source, target))
+            contraction.contract_state(self._areas[area], self._scratch, source, target, *reports)
         settings, element_type = state.settings.copy(), SETTING_ELEMENT_TYPES[state.settings["kind"]]
-        for table, targets in ((ElementType.BUS, reduced.bus_index), (ElementType.BRANCH, reduced.branches.targets)):
-            settings["element_index"][element_type == table] = targets[settings["element_index"][element_type == table]]
+        for table, rows in ((ElementType.BUS, reduced.bus_index), (ElementType.BRANCH, reduced.branches.targets)):
+            settings["element_index"][element_type == table] = rows[settings["element_index"][element_type == table]]
         rejections = _move_sensors(state.rejections, reduced.sensors.targets)
         return replace(result, rejections=rejections, settings=settings[settings["element_index"] >= 0])
-
-    def _contract_reports(self, area: int, breakers: RecordArray, reduced: RecordArray) -> None:
-        """Give the `reduced` breakers the estimator's reports, so that no later frame seems to change them."""
-        reports = np.zeros(len(breakers), BREAKER_EVIDENCE_DTYPE)
-        reports["last_report_time_us"], reports["evidence"] = breakers["last_report_time_us"], breakers["evidence"]
-        reports["sensor_position"], reports["change_age_us"] = breakers["last_report_position"], NO_AGE_US
-        is_override = (breakers["evidence"] == Evidence.OVERRIDE) & (breakers["position"] != 0)
-        reports["position"] = np.where(is_override, breakers["position"], breakers["last_report_position"])
-        frame = Frame(np.zeros(len(self._areas[area].quantity_rows), QUANTITY_DTYPE), reports, _NO_ROWS, _NO_ROWS)
-        reports = self.reduce_frame(area, frame, np.zeros(len(self.is_expanded), np.uint8)).breakers
-        reduced["last_report_time_us"], reduced["evidence"] = reports["last_report_time_us"], reports["evidence"]
-        reduced["last_report_position"] = reports["sensor_position"]
-        is_assumed = (reduced["reason"] == Reason.ASSUMED) | (reduced["reason"] == Reason.NO_EVIDENCE)
-        if len(rows := np.flatnonzero(is_assumed & (reports["evidence"] == Evidence.OVERRIDE))):
-            reduced["position"][rows], reduced["label"][rows] = reports["position"][rows], Label.INFERRED
-            reduced["reason"][rows], reduced["flags"][rows] = Reason.OVERRIDE, ValueFlag.OVERRIDE
 
 
 class ReductionCache:

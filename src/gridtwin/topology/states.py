@@ -1,23 +1,19 @@
-"""Converts an area's state between the rows of the reduced system and those of the whole one."""
+"""Converts an area's state from the rows of the reduced system to those of the whole one."""
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, ByteArray, FloatArray, RecordArray
+from gridtwin.arrays import BoolArray, ByteArray, FloatArray
 from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline
-from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.gateways import MAX_LATENESS_US
 from gridtwin.model.state import Reason
 from gridtwin.topology.cells import (
     BREAKER_OPEN,
     CONTRADICTED,
     DETERMINED,
-    NO_EVIDENCE,
     OBSERVED,
     REPORTED_DEAD,
-    write_value,
 )
 from gridtwin.topology.connectivity import (
-    FRESH,
     NO_REPORT,
     REQUIRED,
     UNDECIDED,
@@ -31,12 +27,9 @@ from gridtwin.topology.expanded import review_expanded_group
 from gridtwin.topology.flows import sum_outflows, write_switch_flow
 from gridtwin.topology.frames import MAX_VOLTAGE_SPREAD_PU, get_voltage_age, measure_voltage_spread
 from gridtwin.topology.layout import (
-    BRANCH_END,
     CLOSED,
     OPEN,
     RESIDENT,
-    SATELLITE,
-    UNKNOWN,
     AreaTables,
     Group,
     Need,
@@ -49,7 +42,6 @@ from gridtwin.topology.nodes import (
     validate_sections,
     withhold_assumed_outages,
     withhold_reported_outages,
-    withhold_voltage,
     write_nodes,
 )
 from gridtwin.topology.positions import (
@@ -128,7 +120,7 @@ def _expand_group(
 
 
 @compile_helper
-def _copy_kept_rows(tables: AreaTables, whole: StateTables, reduced: StateTables, is_contraction: bool) -> None:
+def copy_kept_rows(tables: AreaTables, whole: StateTables, reduced: StateTables, is_contraction: bool) -> None:
     """Copy the rows that both systems have: to `reduced` if `is_contraction`, and else from it."""
     source, target = (whole, reduced) if is_contraction else (reduced, whole)
     for row, other in enumerate(tables.bus_rows):
@@ -163,7 +155,7 @@ def expand_state(
 
     The switches of an expanded group that `is_unsettled` are doubted.
     """
-    _copy_kept_rows(tables, state, reduced, False)
+    copy_kept_rows(tables, state, reduced, False)
     for row in range(len(state.branches)):
         for column in range(5 * tables.has_bay[row]):
             if state.branches[row, column].reason == BREAKER_OPEN:  # That reason names a branch's own ends.
@@ -183,114 +175,3 @@ def expand_state(
         else:
             need = _expand_group(group, scratch, readings, reduced, state, memory)
         needs[index] = max(needs[index], need)
-
-
-@compile_helper
-def _read_published_positions(group: Group, scratch: Scratch, breakers: RecordArray) -> bool:
-    """Set `positions` from a state, and return whether any is unknown."""
-    has_unknown = False
-    for index in range(len(group.switches)):
-        row = breakers[group.switches[index].breaker]
-        scratch.positions[index] = group.switches[index].normal_position if row.reason == _ASSUMED else row.position
-        has_unknown |= scratch.positions[index] == UNKNOWN
-    return has_unknown
-
-
-@compile_entry
-def list_published_needs(tables: AreaTables, scratch: Scratch, state: StateTables, needs: ByteArray) -> None:
-    """Raise to REQUIRED the `needs` of the groups that `contract_state` could not describe."""
-    for index in range(len(tables.groups)):
-        group = get_group(tables, index)
-        need = classify_bays(group, scratch, _read_published_positions(group, scratch, state.breakers))
-        for switch in group.switches:
-            row = state.breakers[switch.breaker]
-            is_overruled = row.evidence == FRESH and UNKNOWN != row.position != row.last_report_position
-            need = REQUIRED if row.reason in (CONTRADICTED, _OVERRIDE_REASON) or is_overruled else need
-        needs[index] = REQUIRED if need == REQUIRED else needs[index]
-
-
-@compile_helper
-def _contract_bays(group: Group, scratch: Scratch, state: StateTables, reduced: StateTables) -> None:
-    """Each bay breaker is a copy of the switch with the oldest evidence, preferably an observed one."""
-    oldest = group.switches[0].breaker
-    for switch in group.switches:
-        row, other = state.breakers[switch.breaker], state.breakers[oldest]
-        if (row.label == OBSERVED, row.label, row.evidence_age_us) > (
-            other.label == OBSERVED,
-            other.label,
-            other.evidence_age_us,
-        ):
-            oldest = switch.breaker
-    for index in range(len(group.terminals)):
-        terminal, position = group.terminals[index], scratch.bays[index].position
-        if terminal.breaker < 0:
-            continue
-        reduced.breakers[terminal.breaker] = state.breakers[oldest]
-        row = reduced.breakers[terminal.breaker]
-        row.position, row.flags = position, 0
-        if position == UNKNOWN or row.label == 0:
-            row.position, row.label, row.reason, row.evidence_age_us = UNKNOWN, 0, NO_EVIDENCE, NO_AGE_US
-        for column in range(2 if terminal.branch >= 0 and position == OPEN else 0):
-            cell = reduced.branches[terminal.branch, 2 * terminal.side + column]
-            if cell.value == 0:
-                cell.reason = BREAKER_OPEN
-
-
-@compile_helper
-def _contract_satellite(group: Group, terminal: RecordArray, state: StateTables, reduced: StateTables) -> None:
-    """Give a satellite's coupler the sum of the flows from its switches."""
-    node = group.nodes[terminal["node"]]
-    for part in range(2):
-        value = sigma = 0.0
-        for link in group.links[node.link_start : node.link_stop]:
-            switch = group.switches[link.switch]
-            cell = state.branches[switch.branch, part + 2 * (switch.from_node == terminal["node"])]
-            value, sigma = value + cell.value, sigma + cell.sigma
-        if sigma >= 0:
-            write_value(reduced.branches[terminal["branch"], part], value, sigma, DETERMINED, 0)
-            write_value(reduced.branches[terminal["branch"], part + 2], -value, sigma, DETERMINED, 0)
-
-
-@compile_helper
-def _contract_group(group: Group, scratch: Scratch, state: StateTables, reduced: StateTables) -> None:
-    visits = scratch.visits
-    classify_bays(group, scratch, _read_published_positions(group, scratch, state.breakers))
-    for index in range(len(group.nodes)):
-        node, section = group.nodes[index], visits[visits[index].component].section
-        if section < 0 or node.is_satellite:
-            continue
-        bus, is_first = group.sections[section].bus, index == visits[index].component
-        for column in range(4):
-            cell = state.buses[node.bus, column]
-            if is_first or (column < 2 and cell.label == OBSERVED) or reduced.buses[bus, column].reason == 0:
-                reduced.buses[bus, column] = cell
-        if is_first or state.energized[node.bus].label == OBSERVED or reduced.energized[bus].reason == 0:
-            reduced.energized[bus] = state.energized[node.bus]
-    for index in range(len(group.terminals)):
-        terminal = group.terminals[index]
-        if terminal.kind == SATELLITE:
-            _contract_satellite(group, terminal, state, reduced)
-        elif terminal.kind != BRANCH_END and scratch.bays[index].position in (CLOSED, UNKNOWN):
-            for column in (2, 3):
-                cell = state.buses[group.nodes[terminal.node].bus, column]
-                reduced.buses[group.sections[terminal.section].bus, column] = cell
-    for index in range(len(group.sections)):
-        # A section without a main component has no node to copy from. Reason 0 would mean that its area had no frame.
-        bus, reason = group.sections[index].bus, state.energized[group.nodes[0].bus].reason
-        if reduced.buses[bus, 0].reason == 0 and reason != 0:
-            withhold_voltage(reduced, bus, NO_EVIDENCE)
-    _contract_bays(group, scratch, state, reduced)
-
-
-@compile_entry
-def contract_state(tables: AreaTables, scratch: Scratch, state: StateTables, reduced: StateTables) -> None:
-    """Fill `reduced`, which is unknown, from a published `state`."""
-    _copy_kept_rows(tables, state, reduced, True)
-    for index in range(len(tables.groups)):
-        group = get_group(tables, index)
-        if tables.groups[index].is_expanded:
-            for terminal in range(len(group.terminals)):
-                scratch.bays[terminal].position = CLOSED
-            _contract_bays(group, scratch, state, reduced)
-        else:
-            _contract_group(group, scratch, state, reduced)

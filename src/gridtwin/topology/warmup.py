@@ -6,7 +6,7 @@ import numpy as np
 
 from gridtwin.model.frame import BREAKER_EVIDENCE_DTYPE, QUANTITY_DTYPE
 from gridtwin.model.state import create_unknown_state
-from gridtwin.topology import frames, layout, states
+from gridtwin.topology import contraction, frames, layout, states
 from gridtwin.topology.assumptions import withhold_assumed_isolations
 from gridtwin.topology.positions import Readings, StateTables
 
@@ -24,5 +24,5 @@ def warm_up_kernels() -> None:
     frames.reduce_frame(tables, scratch, *readings[:2], *readings[:2], needs)
     states.expand_state(tables, scratch, readings, state, state, np.zeros(0), np.zeros(0, np.bool_), needs)
     withhold_assumed_isolations(np.zeros(0, layout.EDGE_DTYPE), np.zeros(0, np.bool_), state)
-    states.list_published_needs(tables, scratch, state, needs)
-    states.contract_state(tables, scratch, state, state)
+    contraction.list_published_needs(tables, scratch, state, needs)
+    contraction.contract_state(tables, scratch, state, state, readings.reports, readings.reports)
