@@ -49,9 +49,13 @@ def encode_text(values: Iterable[str]) -> TextArray:
     return np.array([value.encode(errors="replace") for value in values], dtype=np.bytes_)
 
 
-def encode_names(names: Iterable[str]) -> TextArray:
+def encode_names(names: Iterable[str] | TextArray) -> TextArray:
     """Encode display names, truncated because the longest one sets the width of every row."""
-    truncated = [name[:MAX_NAME_LENGTH] for name in names]
+    if isinstance(names, np.ndarray) and names.dtype.kind == "S":
+        if names.tobytes().isascii():
+            return names.astype(f"S{np.strings.str_len(names).max(initial=1).clip(max=MAX_NAME_LENGTH)}")
+        names = [name.decode() for name in names.tolist()]
+    truncated: list[Any] = [name[:MAX_NAME_LENGTH] for name in names]
     if mangled := next((name for name in truncated if "\ufffd" in name), None):
         raise InvalidInputError(f"name={mangled!r} is not valid UTF-8; save the file in the UTF-8 encoding")
     return encode_text(truncated)

@@ -21,6 +21,7 @@ from gridtwin.model.sensors import (
     Sensors,
     Side,
 )
+from gridtwin.model.tables import find_rows
 
 MAX_TEXT_BYTES = 256
 """The limit for a CSV cell. Text columns have a fixed width, so one long ID would widen every row."""
@@ -111,7 +112,8 @@ def validate_grid(grid: Grid) -> None:
     ):
         rows = np.arange(len(table))
         _validate_table(element, table, rows, {})
-        require_rows(np.isin(table.bus_id, buses.id), element, rows, "bus_id", table.bus_id, "the ID of a bus")
+        is_known = find_rows(buses.id if len(table) else buses.id[:0], table.bus_id)[1]
+        require_rows(is_known, element, rows, "bus_id", table.bus_id, "the ID of a bus")
 
 
 def _validate_positions(grid: Grid) -> None:

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, Int64Array
+from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, Int64Array, TextArray
 from gridtwin.model.grid import (
     UNLIMITED_MW,
     Branches,
@@ -34,7 +34,7 @@ _Column = NDArray[Any] | complex
 
 
 class GridBuilder:
-    def __init__(self, bus_id: Int64Array, names: Sequence[str], base_kv: FloatArray) -> None:
+    def __init__(self, bus_id: Int64Array, names: Sequence[str] | TextArray, base_kv: FloatArray) -> None:
         """`bus_id` includes the star points of three-winding transformers."""
         count = len(bus_id)
         self.buses = Buses(
@@ -63,7 +63,7 @@ class GridBuilder:
         self,
         kind: BranchKind | NDArray[Any],
         branch_id: Int64Array,
-        names: Sequence[str],
+        names: Sequence[str] | TextArray,
         ends: Sequence[IndexArray],
         is_closed: Sequence[BoolArray],
         *,

@@ -131,9 +131,10 @@ class CsvTable:
         if not is_integer:
             self._reject_split_numbers(name)
         column = self._columns[name]
-        if not pc.all(pc.match_substring_regex(column, r"^[\w.+-]*$")).as_py():
+        is_plain = pc.all(pc.match_substring_regex(column, r"^[\w.+-]*$")).as_py()
+        if not is_plain:
             column = _remove_digit_groups(pc.replace_substring(column, "\N{MINUS SIGN}", "-"))
-        if pc.any(pc.match_substring_regex(column, r"^[+-]?\d*,\d+([eE][+-]?\d+)?$")).as_py():
+        if not is_plain and pc.any(pc.match_substring_regex(column, r"^[+-]?\d*,\d+([eE][+-]?\d+)?$")).as_py():
             # With a decimal comma, a point would be a thousands separator; "1.234" is then ambiguous.
             has_point = _to_mask(pc.match_substring_regex(column, r"^[+-]?\d*\.\d+([eE][+-]?\d+)?$"))
             self.require(~has_point, name, "a number without a point, because the column has decimal commas")

@@ -9,17 +9,13 @@ from gridtwin.model.grid import BranchKind, SwitchKind
 from gridtwin.model.importers.builder import GridBuilder
 from gridtwin.model.importers.powsybl.identifiers import derive_ids
 from gridtwin.model.importers.powsybl.nodes import Nodes, get_names
-from gridtwin.model.importers.powsybl.process import Table, Tables
+from gridtwin.model.powsybl_tables.process import Table, Tables
 from gridtwin.model.settings import MAX_POSITION_COUNT
 from gridtwin.model.tables import find_rows, join_text
 
 MIN_IMPEDANCE_PU = 1e-8
 """On 1 MVA, for a branch that has none but cannot be a coupler."""
 SIDE_NAMES = (b"ONE", b"TWO", b"THREE")
-
-
-def decode_texts(texts: TextArray) -> list[str]:
-    return [text.decode() for text in texts.tolist()]
 
 
 class BranchConverter:
@@ -61,7 +57,7 @@ class BranchConverter:
             self._add_windings(builder, "3_windings_transformers", number)
         table, ends = tables["switches"], [nodes.get_buses("switches", side) for side in "12"]
         is_closed = [~table["open"].astype(np.bool_)] * 2
-        builder.add_branches(BranchKind.COUPLER, next(self._ids), decode_texts(get_names(table)), ends, is_closed)
+        builder.add_branches(BranchKind.COUPLER, next(self._ids), get_names(table), ends, is_closed)
 
     def _find_limits(self, ids: TextArray, side: bytes, kind: bytes) -> FloatArray:
         """Return each element's permanent limit and its temporary one that may last longest, or NaN, as two rows."""
@@ -105,7 +101,7 @@ class BranchConverter:
         builder.add_branches(
             BranchKind.LINE,
             next(self._ids),
-            decode_texts(get_names(table)),
+            get_names(table),
             ends,
             is_closed,
             impedance=np.where((impedance == 0) & ~is_coupler, 1j * MIN_IMPEDANCE_PU, impedance),
@@ -166,7 +162,7 @@ class BranchConverter:
             builder.add_branches(
                 BranchKind.TRANSFORMER,
                 branch_ids[rows],
-                decode_texts(names[rows]),
+                names[rows],
                 [bus[rows] for bus in ends],
                 [item[rows] for item in is_closed],
                 impedance=np.where(impedance == 0, 1j * MIN_IMPEDANCE_PU, impedance),

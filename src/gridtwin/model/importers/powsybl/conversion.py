@@ -10,13 +10,13 @@ from gridtwin.model.graph import find_components
 from gridtwin.model.grid import BranchKind, CapabilityCurves, Grid, Substations, get_end_buses
 from gridtwin.model.importers.builder import GridBuilder
 from gridtwin.model.importers.measurements import Model
-from gridtwin.model.importers.powsybl.branches import BranchConverter, decode_texts
+from gridtwin.model.importers.powsybl.branches import BranchConverter
 from gridtwin.model.importers.powsybl.identifiers import derive_ids
 from gridtwin.model.importers.powsybl.injections import add_injections
 from gridtwin.model.importers.powsybl.measurements import convert_measurements
 from gridtwin.model.importers.powsybl.nodes import Nodes, get_names
-from gridtwin.model.importers.powsybl.process import Tables, load_tables, run_child
 from gridtwin.model.layout import compute_layout
+from gridtwin.model.powsybl_tables.process import Tables, load_tables, run_child
 from gridtwin.model.tables import encode_names, find_rows, select_rows
 
 SUFFIXES = (".raw", ".rawx", ".zip", ".xiidm", ".iidm", ".xml")
@@ -25,14 +25,14 @@ KM_PER_DEGREE = 111.2
 
 def read_powsybl(path: Path) -> Model:
     with tempfile.TemporaryDirectory(prefix="gridtwin-") as directory:
-        run_child("gridtwin.model.importers.powsybl.extraction", path.absolute(), Path(directory, "tables.npz"))
+        run_child("gridtwin.model.powsybl_tables.extraction", path.absolute(), Path(directory, "tables.npz"))
         return convert_tables(load_tables(Path(directory, "tables.npz")))
 
 
 def convert_tables(tables: Tables) -> Model:
     nodes = Nodes(tables)
     converter = BranchConverter(tables, nodes)
-    builder = GridBuilder(derive_ids(nodes.source_id), decode_texts(nodes.name), nodes.base_kv)
+    builder = GridBuilder(derive_ids(nodes.source_id), nodes.name, nodes.base_kv)
     buses = builder.buses
     buses.voltage_pu[:] = nodes.get_configured_column("v_mag") / nodes.base_kv
     buses.angle_deg[:] = nodes.get_configured_column("v_angle")
@@ -70,7 +70,7 @@ def _assign_substations(grid: Grid, tables: Tables, nodes: Nodes) -> Grid:
         position = (position - position.min(axis=0)).round(4)
     else:
         position = compute_layout(len(first), *substation[get_end_buses(grid)].astype(np.int32).T)
-    substations = Substations(encode_names(decode_texts(names[first])), position[:, 0].copy(), position[:, 1].copy())
+    substations = Substations(encode_names(names[first]), position[:, 0].copy(), position[:, 1].copy())
     return replace(
         grid, buses=replace(grid.buses, substation_index=substation.astype(np.int32)), substations=substations
     )

@@ -7,7 +7,7 @@ from gridtwin.model.grid import UNLIMITED_MW, ShuntSteps
 from gridtwin.model.importers.builder import GridBuilder
 from gridtwin.model.importers.powsybl.identifiers import derive_ids
 from gridtwin.model.importers.powsybl.nodes import Nodes
-from gridtwin.model.importers.powsybl.process import Table, Tables
+from gridtwin.model.powsybl_tables.process import Table, Tables
 from gridtwin.model.settings import MAX_POSITION_COUNT, expand_positions
 from gridtwin.model.tables import find_rows, select_rows
 

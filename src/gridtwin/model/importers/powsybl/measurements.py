@@ -10,7 +10,7 @@ from gridtwin.model.grid import Grid
 from gridtwin.model.importers.measurements import Model, describe_skipped
 from gridtwin.model.importers.powsybl.identifiers import derive_ids
 from gridtwin.model.importers.powsybl.nodes import INJECTION_TABLES, Nodes
-from gridtwin.model.importers.powsybl.process import Tables
+from gridtwin.model.powsybl_tables.process import Tables
 from gridtwin.model.sensors import SETTING_SIGMA, SensorKind, Sensors
 from gridtwin.model.tables import find_rows, join_text, select_rows
 from gridtwin.model.validation import find_home_buses

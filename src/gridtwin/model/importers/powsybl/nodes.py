@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray, Int64Array, TextArray
 from gridtwin.model.graph import find_components
-from gridtwin.model.importers.powsybl.process import Table, Tables
+from gridtwin.model.powsybl_tables.process import Table, Tables
 from gridtwin.model.tables import find_rows, join_text
 from gridtwin.model.validation import require_rows
 

@@ -10,7 +10,7 @@ import numpy as np
 
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.files import MAX_FILE_BYTES
-from gridtwin.model.importers.powsybl.process import Table
+from gridtwin.model.powsybl_tables.process import Table
 from gridtwin.model.tables import encode_text
 
 MEASUREMENT_FIELDS = {

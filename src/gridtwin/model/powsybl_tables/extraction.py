@@ -1,4 +1,4 @@
-"""The child process: `python -m gridtwin.model.importers.powsybl.extraction MODEL TABLES.npz`."""
+"""The child process: `python -m gridtwin.model.powsybl_tables.extraction MODEL TABLES.npz`."""
 
 import os
 import sys
@@ -11,8 +11,8 @@ import numpy as np
 
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.files import decode_text, read_file
-from gridtwin.model.importers.powsybl import xml_content
-from gridtwin.model.importers.powsybl.process import REFUSAL_STATUS, Table, Tables, save_tables
+from gridtwin.model.powsybl_tables import xml_content
+from gridtwin.model.powsybl_tables.process import REFUSAL_STATUS, Table, Tables, save_tables
 from gridtwin.model.tables import encode_text
 
 _TERMINAL = "voltage_level{0}_id node{0} bus_breaker_bus{0}_id connected{0}"
