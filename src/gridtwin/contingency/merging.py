@@ -23,7 +23,7 @@ from gridtwin.model.sensors import ELEMENT_TYPES, SETTING_KINDS, ElementType
 from gridtwin.model.settings import SETTING_ELEMENT_TYPES
 from gridtwin.model.state import Label, Reason, State, take_records
 from gridtwin.model.system import System, get_gateway_areas
-from gridtwin.model.tables import select_rows
+from gridtwin.model.tables import find_rows, select_rows
 
 MAX_VOLTAGE_DIFFERENCE_PU = 1e-5
 """Of the published voltages of two nodes that are merged."""
@@ -127,7 +127,9 @@ def _find_equipment(grid: Grid, state: State) -> BoolArray:
         has_equipment |= np.abs(state.buses["value"][:, column]) > POWER_RESOLUTION_PU * grid.base_mva
     has_equipment[grid.generators.bus_index] = True
     has_equipment[settings["element_index"][SETTING_ELEMENT_TYPES[settings["kind"]] == ElementType.BUS]] = True
-    return np.asarray(has_equipment | np.isin(buses.id, np.r_[grid.dependent_loads.bus_id, grid.compensators.bus_id]))
+    if len(ids := np.r_[grid.dependent_loads.bus_id, grid.compensators.bus_id]):
+        has_equipment[find_rows(buses.id, ids)[0]] = True
+    return np.asarray(has_equipment)
 
 
 @compile_inline_kernel

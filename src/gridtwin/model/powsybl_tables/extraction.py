@@ -97,10 +97,15 @@ def extract_tables(path: Path, directory: Path) -> Tables:
     kinds = set(network.get_voltage_levels(attributes=["topology_kind"])["topology_kind"])
     # These columns make pypowsybl compute its own views of the topology.
     omitted = () if "BUS_BREAKER" in kinds else ("bus_breaker", "connected")
-    tables = {}
-    for name, columns in _COLUMNS.items():
-        attributes = [column for column in columns.split() if not column.startswith(omitted)]
-        tables[name] = _convert_frame(getattr(network, f"get_{name}")(attributes=attributes))
+
+    def read_table(name: str) -> Table:
+        attributes = [column for column in _COLUMNS[name].split() if not column.startswith(omitted)]
+        return _convert_frame(getattr(network, f"get_{name}")(attributes=attributes))
+
+    # The switches are half of the work. Without those columns, a second thread reads them and changes no cache.
+    switches = ThreadPoolExecutor(1).submit(read_table, "switches") if omitted else None
+    tables = {name: read_table(name) for name in _COLUMNS if name != "switches"}
+    tables["switches"] = switches.result() if switches else read_table("switches")
     if "BUS_BREAKER" in kinds:
         attributes = ["name", "voltage_level_id", "v_mag", "v_angle", "fictitious_p0", "fictitious_q0"]
         tables["configured_buses"] = _convert_frame(network.get_bus_breaker_view_buses(attributes=attributes))

@@ -1,6 +1,8 @@
 """Conversion of a PSS/E RAW, CGMES or XIIDM file to a `Model`."""
 
+import importlib
 import tempfile
+import threading
 from dataclasses import replace
 from pathlib import Path
 
@@ -25,6 +27,8 @@ KM_PER_DEGREE = 111.2
 
 def read_powsybl(path: Path) -> Model:
     with tempfile.TemporaryDirectory(prefix="gridtwin-") as directory:
+        # A point list needs pyarrow next, and this process only waits.
+        threading.Thread(target=importlib.import_module, args=["pyarrow.compute"]).start()
         run_child("gridtwin.model.powsybl_tables.extraction", path.absolute(), Path(directory, "tables.npz"))
         return convert_tables(load_tables(Path(directory, "tables.npz")))
 
