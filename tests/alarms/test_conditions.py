@@ -13,6 +13,7 @@ from gridtwin.api.reports import describe_model, rank_violations
 from gridtwin.model.sensors import Position
 from gridtwin.model.state import Label, Reason, ValueFlag, concatenate_states
 from gridtwin.model.times import parse_time
+from gridtwin.protocol.names import list_display_names
 from tests.api.harness import AREA_COUNT, create_area_state, create_system
 
 STEP_US = 500_000
@@ -25,7 +26,7 @@ class Grid:
         self.system = system
         self.state = concatenate_states([create_area_state(system, area, 1) for area in range(AREA_COUNT)])
         self.areas = [AreaTelemetry(True, ())] * AREA_COUNT
-        self.tracker = ConditionTracker(system, describe_elements(system, describe_model(system)), active)
+        self.tracker = ConditionTracker(system, describe_elements(system), active)
         self.time_us = 10**9
         self.branch = int(np.flatnonzero(np.isfinite(system.grid.branches.rating_mva))[5])
 
@@ -288,19 +289,35 @@ def test_a_breaker_keeps_its_alarm_when_its_first_status_sensor_gets_another_id(
         (condition,) = grid.advance(5)
         return condition
 
-    raised, model = raise_conflict(0), describe_model(grid.system)
-    model.breakers.id[:2] = model.breakers.id[1::-1]
-    elements = describe_elements(grid.system, model)
+    raised, elements = raise_conflict(0), describe_editable_elements(grid.system)
+    ids = elements["breaker"].ids
+    ids[:2] = ids[1::-1]
     previous, grid.tracker = grid.tracker, ConditionTracker(grid.system, elements, [raised])
     grid.tracker.inherit_timers(previous)
     (renamed,) = grid.advance(20)
-    assert (renamed.key, renamed.element_id, renamed.ended_at) == (raised.key, model.breakers.id[0], None)
+    assert (renamed.key, renamed.element_id, renamed.ended_at) == (raised.key, ids[0], None)
     grid.tracker = ConditionTracker(grid.system, elements, [renamed])
     assert grid.advance(20) == []
     assert raise_conflict(1).key != raised.key
     grid.state.breakers["flags"][0] = 0
     assert [(item.key, bool(item.ended_at)) for item in grid.advance(20)] == [(raised.key, True)]
     assert raise_conflict(0).key == raised.key
+
+
+def describe_editable_elements(system):
+    elements = describe_elements(system)
+    columns = {name: list(getattr(elements["breaker"], name)) for name in ("keys", "ids", "branch_ends")}
+    return elements | {"breaker": dataclasses.replace(elements["breaker"], **columns)}
+
+
+def test_elements_have_the_ids_and_names_of_the_model_that_clients_read(grid):
+    buses = grid.system.grid.buses
+    names = np.concatenate([np.array([b"", b"Twin", b"Twin"]), buses.name[3:]])
+    model = dataclasses.replace(grid.system.grid, buses=dataclasses.replace(buses, name=names))
+    system = dataclasses.replace(grid.system, grid=model)
+    elements, model = describe_elements(system), describe_model(system)
+    for kind, table in (("bus", model.buses), ("branch", model.branches), ("breaker", model.breakers)):
+        assert (list(elements[kind].ids), list(elements[kind].names)) == (table.id, list_display_names(model, kind))
 
 
 def move_first_breaker(elements):
@@ -313,9 +330,8 @@ def test_an_ended_alarm_does_not_pass_to_another_breaker_over_two_model_changes(
     (listed,) = grid.advance(5)
     grid.state.breakers["flags"][0] = 0
     for breaker_id in ("another sensor", listed.element_id):
-        model = describe_model(grid.system)
-        model.breakers.id[0] = breaker_id
-        elements = describe_elements(grid.system, model)
+        elements = describe_editable_elements(grid.system)
+        elements["breaker"].ids[0] = breaker_id
         move_first_breaker(elements)
         grid.tracker = ConditionTracker(grid.system, elements, [listed])
         (listed,) = grid.advance(1)
@@ -346,7 +362,7 @@ def test_an_alarm_does_not_follow_its_sensor_to_another_breaker(grid):
     """The first breaker is replaced by one on another branch, which gets its status sensor."""
     grid.state.breakers["flags"][0] = ValueFlag.CONFLICT
     (raised,) = grid.advance(5)
-    elements = describe_elements(grid.system, describe_model(grid.system))
+    elements = describe_editable_elements(grid.system)
     move_first_breaker(elements)
     previous, grid.tracker = grid.tracker, ConditionTracker(grid.system, elements, [raised])
     grid.tracker.inherit_timers(previous)

@@ -1,13 +1,14 @@
 """Turns a finished N-1 run into alarm conditions: one for each element at risk, however many outages endanger it."""
 
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from gridtwin.alarms.elements import Elements
+from gridtwin.alarms.elements import Elements, IntegerColumn
 from gridtwin.alarms.tracker import REMOVED_ELEMENT_ID
+from gridtwin.arrays import Int64Array
 from gridtwin.protocol.alarms import Condition, Priority
 from gridtwin.protocol.contingencies import Contingency, ContingencyRun, OutageViolation
 
@@ -67,27 +68,35 @@ def _select_conditions(listed: Iterable[Condition]) -> list[Condition]:
     ]
 
 
+def _find_row(column: Sequence[int | str], value: int | str) -> int | None:
+    assert isinstance(column, IntegerColumn)
+    return column.find_row(value)
+
+
 class ContingencyConditions:
-    """The arguments are of one model. `branch_bus_ids` has the IDs of both buses, by branch ID."""
+    """The arguments are of one model. `branch_bus_ids` has the IDs of both buses, for each branch."""
 
     def __init__(
-        self, elements: dict[str, Elements], generator_bus_ids: dict[int, int], branch_bus_ids: dict[int, list[int]]
+        self, elements: dict[str, Elements], generator_bus_ids: dict[int, int], branch_bus_ids: Int64Array
     ) -> None:
         self._elements, self._generator_bus_ids, self._branch_bus_ids = elements, generator_bus_ids, branch_bus_ids
-        self._rows = {kind: {key: row for row, key in enumerate(elements[kind].ids)} for kind in ("bus", "branch")}
-        self._key_rows = {kind: {str(key): row for row, key in enumerate(elements[kind].keys)} for kind in self._rows}
+
+    def _get_row(self, kind: str, element_id: int) -> int:
+        row = _find_row(self._elements[kind].ids, element_id)
+        assert row is not None, f"{kind} id={element_id} is not in the run's model"
+        return row
 
     def list_changes_without_run(self, listed: Iterable[Condition], now: str, is_enabled: bool) -> list[Condition]:
         """Without a current run, the alarms are unknown, and take this model's IDs. If none will follow, they end."""
         changes = []
         for condition in _select_conditions(listed):
             kind, changed = condition.element_kind, condition
-            elements, row = self._elements[kind], self._key_rows[kind].get(condition.key.split("/")[1])
+            elements, row = self._elements[kind], _find_row(self._elements[kind].keys, condition.key.split("/")[1])
             if row is not None:
                 changed = replace(
                     changed, element_id=elements.ids[row], name=elements.names[row], area=int(elements.areas[row])
                 )
-            elif condition.element_id in self._rows[kind]:
+            elif _find_row(elements.ids, condition.element_id) is not None:
                 changed = replace(changed, element_id=REMOVED_ELEMENT_ID)
             if condition.ended_at is None:
                 changed = replace(changed, is_unknown=True, ended_at=None if is_enabled and row is not None else now)
@@ -98,12 +107,14 @@ class ContingencyConditions:
     def _create_condition(self, risk: _Risk, as_of: str) -> Condition:
         elements, row, outage = (
             self._elements[risk.element_kind],
-            self._rows[risk.element_kind][risk.element_id],
+            self._get_row(risk.element_kind, risk.element_id),
             risk.row,
         )
         is_branch = outage.kind == "branch"
         name = (
-            self._elements["branch"].names[self._rows["branch"][outage.id]] if is_branch else f"generator {outage.id}"
+            self._elements["branch"].names[self._get_row("branch", outage.id)]
+            if is_branch
+            else f"generator {outage.id}"
         )
         return Condition(
             key=f"contingency/{elements.keys[row]}/{risk.element_kind}/{risk.name}",
@@ -119,9 +130,10 @@ class ContingencyConditions:
         )
 
     def _is_unchecked(self, condition: Condition, unchecked_bus_ids: set[int]) -> bool:
-        element_id = int(condition.element_id)
-        bus_ids = self._branch_bus_ids.get(element_id, []) if condition.element_kind == "branch" else [element_id]
-        return not unchecked_bus_ids.isdisjoint(bus_ids)
+        if condition.element_kind != "branch":
+            return int(condition.element_id) in unchecked_bus_ids
+        row = _find_row(self._elements["branch"].ids, condition.element_id)
+        return row is not None and not unchecked_bus_ids.isdisjoint(self._branch_bus_ids[row].tolist())
 
     def list_changes(self, run: ContingencyRun, listed: Iterable[Condition]) -> list[Condition]:
         """Return the conditions that `run` raises, ends, or can no longer confirm. `listed` are the open alarms."""

@@ -34,18 +34,19 @@ _TIMER_DTYPE = np.dtype(
     ],
     align=True,
 )
-_INJECTIONS = slice(BUS_COLUMNS.index("p_injection_mw"), BUS_COLUMNS.index("q_injection_mvar") + 1)
+Timers = dict[str, RecordArray]
+"""A column for each field of _TIMER_DTYPE. A pass over the records would take ten times as long."""
 
 
-def create_timers(row_count: int) -> RecordArray:
-    timers = np.zeros(row_count, _TIMER_DTYPE)
-    timers["violated_since_us"] = timers["normal_since_us"] = timers["unknown_since_us"] = NEVER
-    timers["first_normal_us"] = NEVER
+def create_timers(row_count: int) -> Timers:
+    timers = {name: np.zeros(row_count, _TIMER_DTYPE[name]) for name in _TIMER_DTYPE.names or ()}
+    for name in ("violated_since_us", "normal_since_us", "unknown_since_us", "first_normal_us"):
+        timers[name][:] = NEVER
     return timers
 
 
 def advance_timers(
-    timers: RecordArray, finding: Finding, version: int, as_of_us: int, interval_us: int | None, is_consecutive: bool
+    timers: Timers, finding: Finding, version: int, as_of_us: int, interval_us: int | None, is_consecutive: bool
 ) -> None:
     """Add one sample. `interval_us` is the time since the previous one, or None after a gap.
 
@@ -55,15 +56,18 @@ def advance_timers(
     """
 
     def update_start(name: str, is_running: BoolArray) -> None:
-        timers[name] = np.where(is_running, np.minimum(timers[name], as_of_us), NEVER)
+        np.minimum(timers[name], as_of_us, out=timers[name])
+        timers[name][~is_running] = NEVER
 
     is_gap = interval_us is None
     if interval_us is None:
-        timers["normal_since_us"], interval_us = NEVER, SAMPLE_INTERVAL_US
+        timers["normal_since_us"][:], interval_us = NEVER, SAMPLE_INTERVAL_US
         if not is_consecutive:
-            timers["first_normal_us"] = NEVER
+            timers["first_normal_us"][:] = NEVER
     is_still_normal = finding.is_normal & (timers["first_normal_us"] != NEVER)
-    timers["normal_gap_count"] = np.where(is_still_normal, timers["normal_gap_count"] + is_gap, 0)
+    if is_gap:
+        timers["normal_gap_count"] += 1
+    timers["normal_gap_count"][~is_still_normal] = 0
     update_start("first_normal_us", finding.is_normal)
     is_complete = timers["normal_gap_count"] >= OFF_DELAY_GAP_COUNT
     timers["normal_since_us"][is_complete] = timers["first_normal_us"][is_complete]
@@ -73,10 +77,12 @@ def advance_timers(
     is_interrupted = finding.is_unknown & (timers["unknown_since_us"] > as_of_us - UNKNOWN_DELAY_US)
     is_continued = was_violated & (finding.is_violated | is_interrupted)
     update_start("violated_since_us", finding.is_violated | is_continued)
-    timers["violated_duration_us"] = np.where(is_continued, timers["violated_duration_us"] + interval_us, 0)
+    timers["violated_duration_us"][was_violated & ~is_continued] = 0
+    timers["violated_duration_us"][is_continued] += interval_us
     if finding.values is not None:
-        is_worse = (finding.values["value"] - timers["worst"]["value"]) * finding.signed_deadband > 0
-        rows = np.flatnonzero(finding.is_violated & (is_worse | ~was_violated))
+        rows = np.flatnonzero(finding.is_violated)
+        is_worse = (finding.values["value"][rows] - timers["worst"]["value"][rows]) * finding.signed_deadband > 0
+        rows = rows[is_worse | ~was_violated[rows]]
         timers["worst"][rows] = finding.values[rows]
         timers["worst_version"][rows], timers["worst_as_of_us"][rows] = version, as_of_us
         if finding.is_lower_bound is not None:
@@ -85,8 +91,11 @@ def advance_timers(
 
 def advance_injection_timers(remaining_us: RecordArray, state: State, base_mva: float, interval_us: int | None) -> None:
     """Restart the timer of each bus that has an injection, and count down where an energized bus has none."""
-    injections = state.buses[:, _INJECTIONS]
-    threshold = np.fmax(MIN_INJECTION_SIGMAS * injections["sigma"], MIN_INJECTION_PU * base_mva)
-    is_known = (injections["label"] != Label.UNKNOWN).all(axis=1) & (state.energized["value"] != 0)
+    is_known, has_injection = state.energized["value"] != 0, np.zeros(len(remaining_us), np.bool_)
+    for name in ("p_injection_mw", "q_injection_mvar"):
+        cells = state.buses[:, BUS_COLUMNS.index(name)]
+        is_known &= cells["label"] != Label.UNKNOWN.value
+        threshold = np.fmax(MIN_INJECTION_SIGMAS * cells["sigma"], MIN_INJECTION_PU * base_mva)
+        has_injection |= np.abs(cells["value"]) > threshold
     remaining_us[is_known & (remaining_us > 0)] -= interval_us or 0
-    remaining_us[(np.abs(injections["value"]) > threshold).any(axis=1)] = INJECTION_TIMEOUT_US
+    remaining_us[has_injection] = INJECTION_TIMEOUT_US

@@ -83,19 +83,20 @@ class _KindTracker:
 
     def update_conditions(self, finding: Finding, as_of_us: int) -> Iterator[Condition]:
         """Yield the active conditions that have ended, worsened by a deadband, or turned unknown or known."""
-        has_ended = self.timers["normal_since_us"] <= as_of_us - OFF_DELAY_US
-        is_unknown = self.timers["unknown_since_us"] <= as_of_us - UNKNOWN_DELAY_US
+        rows = np.flatnonzero(self._is_active)
+        has_ended = self.timers["normal_since_us"][rows] <= as_of_us - OFF_DELAY_US
+        is_unknown = self.timers["unknown_since_us"][rows] <= as_of_us - UNKNOWN_DELAY_US
         is_worse = np.zeros_like(has_ended)
         if finding.values is not None:
-            values = finding.values["value"]
-            is_worse = finding.is_violated & ((values - self._worst) / finding.signed_deadband >= 1)
-            is_worse |= (values >= SEVERE_OVERLOAD_PERCENT) & (self._worst < SEVERE_OVERLOAD_PERCENT)
-        is_changed = has_ended | is_worse | (is_unknown != self._is_marked_unknown)
-        for row in np.flatnonzero(self._is_active & is_changed).tolist():
-            fields = self._describe_severity(finding, row) if is_worse[row] else {}
-            if has_ended[row]:
+            values, worst = finding.values["value"][rows], self._worst[rows]
+            is_worse = finding.is_violated[rows] & ((values - worst) / finding.signed_deadband >= 1)
+            is_worse |= (values >= SEVERE_OVERLOAD_PERCENT) & (worst < SEVERE_OVERLOAD_PERCENT)
+        for index in np.flatnonzero(has_ended | is_worse | (is_unknown != self._is_marked_unknown[rows])).tolist():
+            row = int(rows[index])
+            fields = self._describe_severity(finding, row) if is_worse[index] else {}
+            if has_ended[index]:
                 fields["ended_at"] = format_time(self.timers["normal_since_us"][row])
-            yield self._record(row, replace(self.active[row], is_unknown=bool(is_unknown[row]), **fields))
+            yield self._record(row, replace(self.active[row], is_unknown=bool(is_unknown[index]), **fields))
 
     def raise_condition(self, finding: Finding, row: int, cause: Cause) -> Condition:
         condition = Condition(
@@ -116,7 +117,7 @@ class _KindTracker:
         return fields | {"branch_end": elements.branch_ends[row] if elements.branch_ends else None}
 
     def _describe_severity(self, finding: Finding, row: int) -> dict[str, Any]:
-        priority, timer = RULES[self.kind].priority, self.timers[row]
+        priority, timer = RULES[self.kind].priority, {name: column[row] for name, column in self.timers.items()}
         if finding.limits is None:
             return {"priority": priority}
         value, sigma, label, *_ = timer["worst"].tolist()
@@ -170,7 +171,8 @@ class ConditionTracker:
         self._as_of_us, self._version = previous._as_of_us, previous._version
         for kind, tracker in self._kinds.items():
             rows, previous_rows = matches[RULES[kind].element_kind]
-            tracker.timers[rows] = previous._kinds[kind].timers[previous_rows]
+            for name, column in previous._kinds[kind].timers.items():
+                tracker.timers[name][rows] = column[previous_rows]
         rows, previous_rows = matches["bus"]
         self._injection_remaining_us[rows] = previous._injection_remaining_us[previous_rows]
         rows, previous_rows = matches["gateway"]

@@ -8,7 +8,6 @@ from aiohttp import hdrs, web
 
 from gridtwin.alarms.contingencies import ContingencyConditions
 from gridtwin.alarms.elements import describe_elements
-from gridtwin.api.reports import describe_model
 from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.log.head.manifest import Manifest
 from gridtwin.model.grid import get_end_buses
@@ -36,9 +35,7 @@ def select_readable_alarms(request: web.Request, alarms: list[Alarm]) -> list[Al
 def describe_conditions(system: System) -> ContingencyConditions:
     generators, bus_ids = system.grid.generators, system.grid.buses.id
     generator_bus_ids = dict(zip(generators.id.tolist(), bus_ids[generators.bus_index].tolist(), strict=True))
-    end_ids = bus_ids[get_end_buses(system.grid)].tolist()
-    branch_bus_ids = dict(zip(system.grid.branches.id.tolist(), end_ids, strict=True))
-    return ContingencyConditions(describe_elements(system, describe_model(system)), generator_bus_ids, branch_bus_ids)
+    return ContingencyConditions(describe_elements(system), generator_bus_ids, bus_ids[get_end_buses(system.grid)])
 
 
 class ContingencyAlarms:

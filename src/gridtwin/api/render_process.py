@@ -1,6 +1,7 @@
 """The child process that decodes versions and formats them."""
 
 import gzip
+from collections.abc import Callable
 from functools import cached_property, lru_cache
 
 import msgspec
@@ -20,7 +21,7 @@ from gridtwin.api.render_jobs import (
 )
 from gridtwin.model.export import create_header
 from gridtwin.model.export.json_state import JsonEncoder
-from gridtwin.model.state import State, concatenate_states
+from gridtwin.model.state import State
 from gridtwin.model.storage import ModelLocation
 from gridtwin.model.system import System
 from gridtwin.protocol.alarms import Condition
@@ -28,19 +29,20 @@ from gridtwin.runtime.jobs import prepare_child, serve_jobs
 from gridtwin.runtime.priority import Priority
 from gridtwin.runtime.process import release_freed_memory
 from gridtwin.study_cases import export_state
-from gridtwin.versions.codec import decode_keyframe, decode_state
+from gridtwin.versions.codec import Keyframe, decode_keyframe, decode_states
 
 MAX_MODEL_COUNT = 1
 
 
-def decode_version(source: EncodedVersion) -> State:
-    pairs = zip(source.keyframes, source.deltas, strict=True)
-    return concatenate_states([decode_state(decode_keyframe(keyframe), delta) for keyframe, delta in pairs])
+def decode_version(source: EncodedVersion, get_keyframe: Callable[[bytes], Keyframe] = decode_keyframe) -> State:
+    return decode_states(list(map(get_keyframe, source.keyframes)), source.deltas)
 
 
 class _ModelRenderer:
     def __init__(self, system: System) -> None:
         self.system = system
+        self.get_keyframe = lru_cache(system.partition.area_count)(decode_keyframe)
+        """For consecutive versions, which share most keyframes."""
 
     @cached_property
     def _json_encoder(self) -> JsonEncoder:
@@ -76,7 +78,8 @@ class JobRunner:
         self.has_freed_tables, self._model = model != self._model or is_new_tracker, model
         renderer = self._get_renderer(model)
         if isinstance(job, EvaluateAlarms):
-            return msgspec.msgpack.encode(self._evaluate_alarms(renderer.system, decode_version(job.source), job))
+            state = decode_version(job.source, renderer.get_keyframe)
+            return msgspec.msgpack.encode(self._evaluate_alarms(renderer.system, state, job))
         return renderer.render(job)
 
     def _evaluate_alarms(self, system: System, state: State, job: EvaluateAlarms) -> list[Condition] | None:
@@ -84,7 +87,7 @@ class JobRunner:
         if tracker is None and not job.is_first and job.active is None:
             return None
         if tracker is None or tracker.system.content_hash != system.content_hash or job.active is not None:
-            elements = describe_elements(system, reports.describe_model(system))
+            elements = describe_elements(system)
             previous, tracker = tracker, ConditionTracker(system, elements, job.active or ())
             if previous is not None:
                 tracker.inherit_timers(previous)

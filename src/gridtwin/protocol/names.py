@@ -10,13 +10,15 @@ BRANCH_KIND_NAMES = ("Line", "Transformer", "Coupler")
 MAX_LISTED_MATCH_COUNT = 8
 
 
+def format_display_name(noun: str, element_id: int, name: str, is_shared: bool) -> str:
+    return f"{noun} {element_id}" if not name else f"{name} #{element_id}" if is_shared else name
+
+
 def create_display_names(noun: str, ids: Sequence[int], names: Sequence[str]) -> list[str]:
     """Return distinct names: one that several elements share, as parallel circuits do, ends with the ID."""
     counts = Counter(names)
-    return [
-        f"{noun} {element_id}" if not name else name if counts[name] == 1 else f"{name} #{element_id}"
-        for element_id, name in zip(ids, names, strict=True)
-    ]
+    pairs = zip(ids, names, strict=True)
+    return [format_display_name(noun, element_id, name, counts[name] > 1) for element_id, name in pairs]
 
 
 def list_display_names(model: GridModel, kind: str) -> list[str]:
