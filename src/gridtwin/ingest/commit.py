@@ -12,12 +12,13 @@ import numpy as np
 from gridtwin.arrays import Int64Array, RecordArray
 from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.ingest import metrics
-from gridtwin.ingest.admission import MIN_LARGE_BATCH_BYTES, Admission
+from gridtwin.ingest.admission import Admission
 from gridtwin.ingest.clocks import ClockMonitor, deduct_reading_delays
 from gridtwin.ingest.connection import GatewayConnection
 from gridtwin.ingest.good_copies import GoodCopyFinder
 from gridtwin.ingest.moved_gateways import BatchCopier
 from gridtwin.ingest.points import GatewayPoints
+from gridtwin.ingest.polling import write_pieces
 from gridtwin.ingest.shares import MAX_BATCHES_PER_S, GatewayShares
 from gridtwin.ingest.validation import RESULT_DTYPE, Verdict, create_rejection, validate_batches
 from gridtwin.log.entries import EntryId, StreamKind
@@ -27,7 +28,6 @@ from gridtwin.protocol.gateway import ACKNOWLEDGEMENT, Refusal, RefusalCause, en
 from gridtwin.protocol.packing import BatchPacker
 from gridtwin.runtime.clock import ClusterClock
 
-MAX_GROUP_BYTES = 2 << 20
 MAX_DEFERRED_BYTES = 16 << 20
 """Of the batches that wait while the node verifies its clock, or looks their flagged readings up."""
 MAX_UNPROVEN_DURATION_S = 3.0
@@ -81,42 +81,6 @@ class _Responses(NamedTuple):
     scheduled_s: float
 
 
-class GroupCollector:
-    """Collects batches until `commit_group` is called, or until MAX_GROUP_BYTES."""
-
-    def __init__(self, committer: "Committer") -> None:
-        self.scheduled_s = 0.0
-        """When the present round of reading was due; infinite between the rounds."""
-        self.active_connections: set[GatewayConnection] = set()
-        """Those with a batch since the caller last cleared this."""
-        self._committer = committer
-        self._connections: list[GatewayConnection] = []
-        self._messages: list[bytes] = []
-        self._size = 0
-
-    def add_batch(self, connection: GatewayConnection, message: bytes) -> None:
-        if len(message) >= MIN_LARGE_BATCH_BYTES and self._committer.refuse_early(
-            connection, message, self.scheduled_s
-        ):
-            return
-        self._connections.append(connection)
-        self._messages.append(message)
-        self._size += len(message)
-        if self._size >= MAX_GROUP_BYTES:
-            self.commit_group()
-
-    @property
-    def has_batches(self) -> bool:
-        return bool(self._size)
-
-    def commit_group(self) -> None:
-        connections, messages = self._connections, self._messages
-        if messages:
-            self._connections, self._messages, self._size = [], [], 0
-            self.active_connections.update(connections)
-            self._committer.commit_batches(connections, messages, min(self.scheduled_s, time.monotonic()))
-
-
 class Committer:
     def __init__(
         self,
@@ -155,21 +119,22 @@ class Committer:
             self._refuse_as_overloaded(connection, [message])
         return must_refuse
 
-    def commit_batches(self, connections: list[GatewayConnection], messages: list[bytes], scheduled_s: float) -> None:
+    def commit_batches(self, connections: list[GatewayConnection], chunks: list[bytes], scheduled_s: float) -> None:
+        """Together, `chunks` hold one batch for each of `connections`."""
         now_s = time.monotonic()
         self._admission.record_group(now_s - scheduled_s, now_s - self._commit_time_s)
         self._commit_time_s = now_s
-        self._store_batches(connections, messages, scheduled_s, self._clock.get_time_us(), False)
+        self._store_batches(connections, chunks, scheduled_s, self._clock.get_time_us(), False)
 
     def _store_batches(
         self,
         connections: list[GatewayConnection],
-        messages: list[bytes],
+        chunks: list[bytes],
         scheduled_s: float,
         now_us: int,
         is_time_verified: bool,
     ) -> None:
-        payload = bytearray().join(messages)
+        payload = bytearray().join(chunks)
         results = np.zeros(len(connections), RESULT_DTYPE)
         gateways = np.array([connection.gateway_index for connection in connections], np.int32)
         results["judged_until_us"] = [connection.judged_until_us for connection in connections]
@@ -202,9 +167,7 @@ class Committer:
             self._append_entry(StreamKind.LIVE, payload, results, min_time_us, max_time_us, responses)
             return
 
-        self._answer_exceptions(connections, messages, results)
-        if deferred := np.flatnonzero(results["verdict"] == Verdict.LEAD_UNVERIFIED).tolist():
-            self._defer_batches([connections[row] for row in deferred], [messages[row] for row in deferred])
+        self._answer_exceptions(connections, chunks, results)
         # A slow lookup or a failure of another shard must not hold back the batches that need neither.
         entries = [
             (kind, rows[detours[rows] == detour], detour)
@@ -284,13 +247,19 @@ class Committer:
             self._defer_work(store_batches(), *messages)
 
     def _answer_exceptions(
-        self, connections: list[GatewayConnection], messages: list[bytes], results: RecordArray
+        self, connections: list[GatewayConnection], chunks: list[bytes], results: RecordArray
     ) -> None:
         rows = np.flatnonzero((results["verdict"] > Verdict.REPLAY) | (results["invalid_count"] > 0))
-        rows = rows[results["verdict"][rows] != Verdict.LEAD_UNVERIFIED]
+        received = b"".join(chunks) if len(rows) else b""  # Validation has changed the payload.
         refused: defaultdict[tuple[GatewayConnection, int], list[bytes]] = defaultdict(list)
-        for row, verdict in zip(rows.tolist(), results["verdict"][rows].tolist(), strict=True):
-            connection, message = connections[row], messages[row]
+        deferred_connections, deferred_messages = [], []
+        exceptions = results[["offset", "size", "verdict"]][rows].tolist()
+        for row, (offset, size, verdict) in zip(rows.tolist(), exceptions, strict=True):
+            connection, message = connections[row], received[offset : offset + size]
+            if verdict == Verdict.LEAD_UNVERIFIED:
+                deferred_connections.append(connection)
+                deferred_messages.append(message)
+                continue
             if verdict >= Verdict.OVERLOADED:
                 refused[connection, verdict].append(message)
                 continue
@@ -301,6 +270,8 @@ class Committer:
             metrics.REJECTED_READINGS.inc(rejection.invalid_count)
         for (connection, verdict), batches in refused.items():
             self._refuse_by_verdict(connection, batches, verdict)
+        if deferred_messages:
+            self._defer_batches(deferred_connections, deferred_messages)
 
     def _refuse_by_verdict(self, connection: GatewayConnection, batches: list[bytes], verdict: int) -> None:
         gateway, size = connection.gateway_index, sum(map(len, batches))
@@ -401,13 +372,8 @@ class Committer:
         else:
             self.replayed_reading_count += reading_count
         self._acknowledged_readings[kind].inc(reading_count)
-        cpu_s, start, outputs = time.thread_time(), 0, [connection.output for connection in connections]
-        # Consecutive acknowledgements for one connection share a write.
-        ends = range(_ACKNOWLEDGEMENT_SIZE, len(acknowledgements) + 1, _ACKNOWLEDGEMENT_SIZE)
-        for output, successor, end in zip(outputs, [*outputs[1:], None], ends, strict=True):
-            if output is not successor:
-                output.write(acknowledgements[start:end])
-                start = end
+        cpu_s = time.thread_time()
+        write_pieces([connection.output for connection in connections], acknowledgements)
         self.live_cpu_s += (time.thread_time() - cpu_s) * (kind == StreamKind.LIVE)
 
 

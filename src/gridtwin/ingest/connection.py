@@ -24,7 +24,7 @@ CLOCK_REQUEST_PENALTY_S = 0.02
 MAX_BACKLOG_READING_COUNT = 1 << 48
 
 _unpack_size_and_tag = struct.Struct("<IH").unpack_from
-_BATCH_TAG = BATCH_MESSAGE_TYPE | FORMAT_VERSION << 8
+BATCH_TAG = BATCH_MESSAGE_TYPE | FORMAT_VERSION << 8
 
 BatchHandler = Callable[["GatewayConnection", bytes], None]
 
@@ -52,7 +52,6 @@ class GatewayConnection(asyncio.Protocol):
     __slots__ = (
         "_abort_timer",
         "_add_batch",
-        "_add_whole_batch",
         "_connections",
         "_deferred_messages",
         "_is_paused",
@@ -80,6 +79,7 @@ class GatewayConnection(asyncio.Protocol):
         "unproven_period_s",
         "verified_lead_us",
         "welcome_time_us",
+        "whole_batch_handler",
     )
 
     def __init__(
@@ -110,7 +110,7 @@ class GatewayConnection(asyncio.Protocol):
         self._splitter = wire.MessageSplitter(wire.MAX_CONTROL_SIZE)
         self._deferred_messages: list[bytes] = []
         self._add_batch: BatchHandler | None = None
-        self._add_whole_batch: BatchHandler | None = None
+        self.whole_batch_handler: BatchHandler | None = None
         """`_add_batch`, unless the start of a message is buffered."""
         self._resume_timer: asyncio.TimerHandle | None = None
         self._resume_time_s = 0.0
@@ -131,14 +131,14 @@ class GatewayConnection(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         size = len(data)
-        if size >= HEADER_SIZE and self._add_whole_batch and _unpack_size_and_tag(data) == (size, _BATCH_TAG):
-            self._add_whole_batch(self, data)
+        if size >= HEADER_SIZE and self.whole_batch_handler and _unpack_size_and_tag(data) == (size, BATCH_TAG):
+            self.whole_batch_handler(self, data)
         elif not self.is_closing:
             try:
                 self._handle_stream(data)
             except GridtwinError as error:
                 self.fail(error)
-            self._add_whole_batch = None if self._splitter.buffered_size else self._add_batch
+            self.whole_batch_handler = None if self._splitter.buffered_size else self._add_batch
 
     def pause_writing(self) -> None:
         """A gateway that does not read its responses is not read either, which bounds the write buffer."""
@@ -194,7 +194,7 @@ class GatewayConnection(asyncio.Protocol):
     def _stop_handling(self) -> None:
         self.is_closing = True
         self.output = _CLOSED_TRANSPORT
-        self._add_batch = self._add_whole_batch = None
+        self._add_batch = self.whole_batch_handler = None
         if self._resume_timer is not None:
             self._resume_timer.cancel()
 

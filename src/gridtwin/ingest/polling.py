@@ -11,11 +11,14 @@ import os
 import select
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
+import numpy as np
 import structlog
 
+from gridtwin.arrays import ByteArray, IndexArray
+from gridtwin.ingest.socket_kernels import read_descriptors, write_descriptors
 from gridtwin.protocol.gateway_sockets import configure_socket, read_silence_s
 from gridtwin.protocol.gateway_tls import has_handshake_backlog
 from gridtwin.runtime.config import Address
@@ -38,6 +41,9 @@ MAX_RUNNING_GAP_S = 0.5
 MAX_UNAUTHENTICATED_COUNT = 4096
 """In a reconnection storm, a node has fewer handshakes open than its shard has gateways."""
 
+SeriesHandler = Callable[[list[Any], ByteArray, IndexArray], Iterable[int]]
+"""Gets protocols, a buffer and the offsets of their input in it. Returns the indexes of the input that it leaves."""
+
 logger = structlog.get_logger()
 
 
@@ -51,16 +57,17 @@ class PolledTransport(asyncio.Transport):
         "_poller",
         "_socket",
         "_unsent",
-        "_write_descriptor",
+        "descriptor",
         "is_reading_enabled",
         "protocol",
+        "write_descriptor",
     )
 
     def __init__(self, poller: "SocketPoller", connection: socket.socket, protocol: asyncio.Protocol) -> None:
         super().__init__()
         self.protocol = protocol
-        self._write_descriptor: int | None = connection.fileno()
-        """None while a write must not go to the socket at once."""
+        self.descriptor = self.write_descriptor = connection.fileno()
+        """`write_descriptor` is -1 while a write must not go to the socket at once."""
         self.is_reading_enabled = True
         self._poller = poller
         self._socket = connection
@@ -70,9 +77,9 @@ class PolledTransport(asyncio.Transport):
         self._is_closed = False
 
     def write(self, data: Any) -> None:
-        if self._write_descriptor is not None:
+        if self.write_descriptor >= 0:
             try:
-                size = os.write(self._write_descriptor, data)
+                size = os.write(self.write_descriptor, data)
             except BlockingIOError:
                 size = 0
             except OSError as error:
@@ -93,11 +100,17 @@ class PolledTransport(asyncio.Transport):
             self.abort()
         return self.is_reading_enabled
 
-    def read_remainder(self) -> bytes:
+    def read_remainder(self, data: memoryview) -> bytes:
+        """Return `data`, which the first read gave, and what follows it. Without any, find out why."""
         try:
-            return self._socket.recv(READ_SIZE)
-        except OSError:  # The next round finds a failure again.
-            return b""
+            remainder = self._socket.recv(READ_SIZE)
+        except BlockingIOError:
+            return bytes(data)
+        except OSError:
+            remainder = b""
+        if not (data or remainder):  # Otherwise the next round finds the end of the stream again.
+            self.close()
+        return b"".join((data, remainder))
 
     def get_extra_info(self, name: str, default: Any = None) -> Any:
         """With "silence_s", return a time that has certainly passed since the arrival of all data that was read."""
@@ -135,7 +148,7 @@ class PolledTransport(asyncio.Transport):
     def finish(self, error: Exception | None) -> None:
         if not self._is_closed:
             self._is_closed = self._is_closing = True
-            self.is_reading_enabled, self._write_descriptor = False, None
+            self.is_reading_enabled, self.write_descriptor = False, -1
             self._poller.remove_socket(self._socket)
             asyncio.get_running_loop().call_soon(self.protocol.connection_lost, error)
 
@@ -144,7 +157,7 @@ class PolledTransport(asyncio.Transport):
             self.finish(None)
         if self._is_closed:
             return
-        self._write_descriptor = None if self._unsent or self._is_closing else self._socket.fileno()
+        self.write_descriptor = -1 if self._unsent or self._is_closing else self.descriptor
         events = (select.POLLIN if self.is_reading_enabled else 0) | (select.POLLOUT if self._unsent else 0)
         self._poller.selector.modify(self._socket, events)
         if self._is_writing_paused != (len(self._unsent) > MAX_WRITE_BUFFER_BYTES):
@@ -155,29 +168,48 @@ class PolledTransport(asyncio.Transport):
                 self.protocol.resume_writing()
 
 
+def write_pieces(outputs: Sequence[asyncio.WriteTransport], data: bytes) -> None:
+    """Write an equal piece of `data` to each of `outputs`. Consecutive pieces for one output share a write."""
+    piece_size, start = len(data) // len(outputs), 0
+    if type(outputs[0]) is PolledTransport:
+        descriptors = [output.write_descriptor if type(output) is PolledTransport else -1 for output in outputs]
+        start = write_descriptors(np.array(descriptors, np.int32), piece_size, np.frombuffer(data, np.uint8))
+    first_index = start // piece_size
+    ends = range((first_index + 1) * piece_size, len(data) + 1, piece_size)
+    for output, successor, end in zip(outputs[first_index:], [*outputs[first_index + 1 :], None], ends, strict=False):
+        if output is not successor:
+            output.write(data[start:end])
+            start = end
+
+
 class SocketPoller:
     def __init__(
-        self, address: Address, create_protocol: Callable[[Callable[[], None]], asyncio.Protocol], uses_tls: bool
+        self,
+        address: Address,
+        create_protocol: Callable[[Callable[[], None]], asyncio.Protocol],
+        handle_series: SeriesHandler,
+        uses_tls: bool,
     ) -> None:
-        """`create_protocol` receives the function to call once the connection has presented a credential."""
-        # Both have the same interface and event numbers, but the cost of poll grows with the idle sockets.
-        self.selector: Any = select.epoll() if hasattr(select, "epoll") else select.poll()
+        """`create_protocol` receives the function to call once the connection has presented a credential.
+
+        Without TLS, `handle_series` gets all input first. With it, a protocol's input is valid only during the call.
+        """
+        self.selector = select.epoll()
+        self._handle_series = handle_series
+        self._buffer = np.empty(SERIES_LENGTH * FIRST_READ_SIZE, np.uint8)
+        self._offsets = np.empty(SERIES_LENGTH + 1, np.int32)
         self._unauthenticated = ConnectionLimiter("gateway", compute_connection_limit(MAX_UNAUTHENTICATED_COUNT, 0.25))
         self._create_protocol, self._uses_tls = create_protocol, uses_tls
         self._transports: dict[int, PolledTransport] = {}
         self.had_input = self.had_bulk_input = False
         """In the last `read_sockets`."""
         self._resumed_s = self._running_s = time.monotonic()
-        self.cpu_s = 0.0
-        """A running total for `read_sockets`."""
+        self._slice_end_s = self._slice_cpu_s = self.cpu_s = 0.0
+        """`cpu_s` is a running total for `read_sockets`."""
         family, *_, socket_address = socket.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)[0]
         self._listener = socket.create_server(socket_address, family=family, backlog=LISTEN_BACKLOG)
         self._listener.setblocking(False)
         self.selector.register(self._listener, select.POLLIN)
-
-    def get_descriptor(self) -> int | None:
-        """Return a descriptor that is readable while any socket is ready, if the system has one."""
-        return self.selector.fileno() if hasattr(self.selector, "fileno") else None
 
     def measure_running_s(self) -> float:
         """Return the time since this process was last paused. After a pause of its machine, the kernel's timestamps
@@ -198,56 +230,58 @@ class SocketPoller:
         for transport in list(self._transports.values()):
             transport.abort()
         self._listener.close()
-        if hasattr(self.selector, "close"):
-            self.selector.close()
+        self.selector.close()
 
     async def read_sockets(self, scheduled_s: float) -> None:
-        get_time_s, is_bulk = time.monotonic, False
-        slice_end_s, cpu_s = get_time_s() + SLICE_S, time.thread_time()
+        self._slice_end_s, self._slice_cpu_s, is_bulk = time.monotonic() + SLICE_S, time.thread_time(), False
         self.measure_running_s()
         ready = self.selector.poll(0)
         can_accept = (self._listener.fileno(), select.POLLIN) in ready
         for start in range(0, len(ready), SERIES_LENGTH):
             for transport, data in self._read_series(ready[start : start + SERIES_LENGTH]):
-                if len(data) == FIRST_READ_SIZE:
-                    data += transport.read_remainder()
-                    is_bulk |= len(data) >= BULK_READ_SIZE
+                is_bulk |= len(data) >= BULK_READ_SIZE
                 try:
                     transport.protocol.data_received(data)
                 except Exception as error:
                     logger.exception("gateway_connection_failed")
                     transport.finish(error)
-                if get_time_s() > slice_end_s:
-                    self.cpu_s += time.thread_time() - cpu_s
-                    await asyncio.sleep(0)
-                    self.measure_running_s()
-                    slice_end_s, cpu_s = get_time_s() + SLICE_S, time.thread_time()
-        self.cpu_s += time.thread_time() - cpu_s
+                if time.monotonic() > self._slice_end_s:
+                    await self._end_slice()
+            if time.monotonic() > self._slice_end_s:
+                await self._end_slice()
+        self.cpu_s += time.thread_time() - self._slice_cpu_s
         if can_accept:  # Last, so that no descriptor of this round is reused within it.
-            is_slow = self._uses_tls and (get_time_s() - scheduled_s > SLOW_ROUND_S or has_handshake_backlog())
+            is_slow = self._uses_tls and (time.monotonic() - scheduled_s > SLOW_ROUND_S or has_handshake_backlog())
             self._accept_connections(SLOW_ACCEPT_BATCH_SIZE if is_slow else ACCEPT_BATCH_SIZE)
         self.had_input, self.had_bulk_input = bool(ready), is_bulk
 
-    def _read_series(self, ready: list[tuple[int, int]]) -> list[tuple[PolledTransport, bytes]]:
-        """Return the input of the `ready` descriptors. A protocol can thus get data after it has closed or paused."""
-        get_transport, received = self._transports.get, []
-        readable = [
-            (transport, descriptor)
+    async def _end_slice(self) -> None:
+        self.cpu_s += time.thread_time() - self._slice_cpu_s
+        await asyncio.sleep(0)
+        self.measure_running_s()
+        self._slice_end_s, self._slice_cpu_s = time.monotonic() + SLICE_S, time.thread_time()
+
+    def _read_series(self, ready: list[tuple[int, int]]) -> Iterator[tuple[PolledTransport, Any]]:
+        """Yield the input of the `ready` descriptors. A protocol can thus get data after it has closed or paused."""
+        get_transport = self._transports.get
+        transports = [
+            transport
             for descriptor, events in ready
             if (transport := get_transport(descriptor)) is not None
             and ((events == select.POLLIN and transport.is_reading_enabled) or transport.handle_events(events))
         ]
-        for transport, descriptor in readable:
-            try:
-                if data := os.read(descriptor, FIRST_READ_SIZE):
-                    received.append((transport, data))
-                else:
-                    transport.close()
-            except BlockingIOError:
-                continue
-            except OSError as error:
-                transport.finish(error)
-        return received
+        descriptors = np.array([transport.descriptor for transport in transports], np.int32)
+        read_descriptors(descriptors, FIRST_READ_SIZE, self._buffer, self._offsets)
+        indexes: Iterable[int] = range(len(transports))
+        if not self._uses_tls:
+            indexes = self._handle_series([transport.protocol for transport in transports], self._buffer, self._offsets)
+        view, offsets = self._buffer.data, self._offsets.tolist()
+        for index in indexes:
+            transport, data = transports[index], view[offsets[index] : offsets[index + 1]]
+            if 0 < len(data) < FIRST_READ_SIZE:
+                yield transport, data if self._uses_tls else bytes(data)
+            elif whole := transport.read_remainder(data):
+                yield transport, whole
 
     def _accept_connections(self, max_count: int) -> None:
         for _ in range(max_count):

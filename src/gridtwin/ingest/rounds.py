@@ -27,8 +27,8 @@ class RoundTimer:
 
     async def wait_for_round(self, poller: SocketPoller, max_idle_s: float) -> float:
         """Return the monotonic time at which the next round was due. Without input, wait up to `max_idle_s`."""
-        if not poller.had_input and (descriptor := poller.get_descriptor()) is not None:
-            loop = asyncio.get_running_loop()
+        if not poller.had_input:
+            loop, descriptor = asyncio.get_running_loop(), poller.selector.fileno()
             loop.add_reader(descriptor, self._wake_up)
             try:
                 await self._sleep(max_idle_s)

@@ -3,7 +3,9 @@
 import numpy as np
 
 from gridtwin.ingest.admission import Admission
+from gridtwin.ingest.groups import select_whole_batches
 from gridtwin.ingest.shares import GatewayShares
+from gridtwin.ingest.socket_kernels import read_descriptors, write_descriptors
 from gridtwin.ingest.validation import RESULT_DTYPE, validate_batches
 from gridtwin.protocol.packing import BatchPacker, list_batch_offsets
 
@@ -12,6 +14,9 @@ def warm_up_kernels() -> None:
     no_bytes, no_indices, no_flags = np.zeros(0, np.uint8), np.zeros(0, np.int32), np.zeros(0, np.bool_)
     results = np.zeros(0, RESULT_DTYPE)
     validate_batches(no_bytes, no_indices, no_indices, no_flags, no_flags, 0, results, no_bytes)
+    read_descriptors(no_indices, 0, no_bytes, np.zeros(1, np.int32))
+    write_descriptors(no_indices, 0, np.frombuffer(b"", np.uint8))
+    select_whole_batches(no_bytes, no_indices, no_flags)
     BatchPacker().pack_batches(bytearray(), no_indices)
     list_batch_offsets(b"")
     shares = GatewayShares(np.zeros(0, np.int64), 1.0)

@@ -145,7 +145,7 @@ class TlsLayer(asyncio.Protocol, asyncio.Transport):
         self.abort()
 
     def _receive_handshake(self, data: bytes) -> None:
-        self._early_input.append(data)
+        self._early_input.append(bytes(data))
         self._handshake_bytes += len(data)
         if self._handshake_bytes > MAX_HANDSHAKE_BYTES:
             self._fail(ConnectionError(f"the TLS handshake exceeds {MAX_HANDSHAKE_BYTES} bytes"))
