@@ -85,7 +85,7 @@ def _admit_batches(
                 continue
             live_pending_bytes += result["size"]
             gateway["usage_bytes"] += result["size"]
-            live_count += result["invalid_count"] == 0
+            live_count += result["invalid_count"] == 0 and not result["needs_lookup"]
             reading_count += result["reading_count"]
             min_time_us, max_time_us = min(min_time_us, result["min_time_us"]), max(max_time_us, result["max_time_us"])
         elif result["verdict"] == _REPLAY:
@@ -124,8 +124,8 @@ class Admission(Generic[Waiter]):
     ) -> tuple[int, int, int, int]:
         """Set the verdict of each refused batch.
 
-        Returns the count of accepted live batches without an invalid reading, and the reading count and the lowest
-        and highest event time of all accepted live batches.
+        Returns the count of accepted live batches without an invalid reading or a lookup, and the reading count and the
+        lowest and highest event time of all accepted live batches.
         """
         divisor = self._get_limit_divisor()
         if self._slow_duration_s > MAX_SLOW_DURATION_S:

@@ -13,6 +13,7 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, RecordArray
 from gridtwin.ingest.validation import Verdict
+from gridtwin.jit import compile_leaf_kernel
 from gridtwin.model.sensors import Quality
 from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE, MAX_CLOCK_LEAD_US, MAX_EVENT_TIME_US, READING_DTYPE
 
@@ -21,6 +22,7 @@ MAX_LEAD_CHANGE_US = 500_000
 MIN_DISSENTER_COUNT = 3
 VOTE_LIFETIME_S = 10.0
 
+_REPLAY = Verdict.REPLAY.value
 _GATEWAY_DTYPE = np.dtype(
     [
         ("verified_lead_us", "<i8"),  # Of the last batch for which this node has verified its own clock.
@@ -41,6 +43,19 @@ class ClockedConnection(Protocol):
     proves_clock: bool
 
     def get_silence_us(self) -> int: ...
+
+
+@compile_leaf_kernel
+def _record_prompt_batches(results: RecordArray, gateways: RecordArray, vote_expiry_s: float) -> bool:
+    for result in results:
+        if abs(result["clock_lead_us"]) > MAX_CLOCK_LEAD_US or result["max_lead_us"] > MAX_CLOCK_LEAD_US:
+            return False
+    for result in results:
+        gateway = gateways[result["gateway_index"]]
+        gateway["verified_lead_us"] = 0
+        if result["verdict"] <= _REPLAY:
+            gateway["vote_lead_us"], gateway["vote_expiry_s"] = result["clock_lead_us"], vote_expiry_s
+    return True
 
 
 class ClockMonitor:
@@ -82,6 +97,11 @@ class ClockMonitor:
         if is_close or abs(lead_us - int(row["vote_lead_us"])) <= MAX_CLOCK_LEAD_US < abs(row["vote_lead_us"]):
             row["vote_lead_us"], row["vote_expiry_s"] = lead_us, now_s + VOTE_LIFETIME_S
         return is_close or not self.is_disputed(now_s)
+
+    def record_if_prompt(self, results: RecordArray, now_s: float) -> bool:
+        """Do the work of all checks below in one kernel call, and return True, if no batch has a lead or a lag."""
+        has_doubts = self._slow_clocks or self._unbounded_connections
+        return not has_doubts and _record_prompt_batches(results, self._gateways, now_s + VOTE_LIFETIME_S)
 
     def check_leads(self, results: RecordArray, is_time_verified: bool) -> None:
         """Set the verdict of the batches that are ahead of this node's clock, unless that is known to be right.

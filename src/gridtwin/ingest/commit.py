@@ -140,7 +140,7 @@ class Committer:
         results["judged_until_us"] = [connection.judged_until_us for connection in connections]
         acknowledgements = np.empty(len(connections) * _ACKNOWLEDGEMENT_SIZE, np.uint8)
         validate_batches(
-            np.frombuffer(payload, np.uint8),
+            data := np.frombuffer(payload, np.uint8),
             gateways,
             self.points.catalog.point_start,
             self.points.is_breaker,
@@ -149,25 +149,26 @@ class Committer:
             results,
             acknowledgements,
         )
-        self.points.mark_batches(np.frombuffer(payload, np.uint8), results)
-        self.clocks.check_leads(results, is_time_verified)
-        self.clocks.check_upper_bounds(connections, results, now_us)
-        if not is_time_verified:  # Otherwise `now_us` is not the present time.
-            deduct_reading_delays(connections, results)
-        self.clocks.check_lags(connections, payload, results, now_us, time.monotonic())
+        self.points.mark_batches(data, results)
+        if not self.clocks.record_if_prompt(results, time.monotonic()):
+            self.clocks.check_leads(results, is_time_verified)
+            self.clocks.check_upper_bounds(connections, results, now_us)
+            if not is_time_verified:  # Otherwise `now_us` is not the present time.
+                deduct_reading_delays(connections, results)
+            self.clocks.check_lags(connections, payload, results, now_us, time.monotonic())
         self._shares.check_batches(results, self._log.free_bytes)
         flawless_count, reading_count, min_time_us, max_time_us = self._admission.admit_batches(
             results, self._log.get_pending_bytes(StreamKind.LIVE), self._log.get_pending_bytes(StreamKind.REPLAY)
         )
-        detours = results["needs_lookup"] * _NEEDS_LOOKUP
-        if self._copier.has_moves(self.points):
-            detours |= self._copier.select_batches(self.points, payload, results) * _NEEDS_COPY
-        if flawless_count == len(connections) and not detours.any():
+        has_moves = self._copier.has_moves(self.points)
+        is_copied = self._copier.select_batches(self.points, payload, results) if has_moves else None
+        if flawless_count == len(connections) and (is_copied is None or not is_copied.any()):
             responses = _Responses(connections, acknowledgements.tobytes(), reading_count, scheduled_s)
             self._append_entry(StreamKind.LIVE, payload, results, min_time_us, max_time_us, responses)
             return
 
         self._answer_exceptions(connections, chunks, results)
+        detours = results["needs_lookup"] * _NEEDS_LOOKUP | (0 if is_copied is None else is_copied * _NEEDS_COPY)
         # A slow lookup or a failure of another shard must not hold back the batches that need neither.
         entries = [
             (kind, rows[detours[rows] == detour], detour)

@@ -3,6 +3,7 @@
 import numpy as np
 
 from gridtwin.ingest.admission import Admission
+from gridtwin.ingest.clocks import ClockMonitor
 from gridtwin.ingest.groups import select_whole_batches
 from gridtwin.ingest.shares import GatewayShares
 from gridtwin.ingest.socket_kernels import read_descriptors, write_descriptors
@@ -22,4 +23,5 @@ def warm_up_kernels() -> None:
     shares = GatewayShares(np.zeros(0, np.int64), 1.0)
     shares.check_batches(results, 0.0)
     shares.advance_time(0.0)
+    ClockMonitor(0).record_if_prompt(results, 0.0)
     Admission[None](0).admit_batches(results, 0, 0)
