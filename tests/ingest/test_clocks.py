@@ -3,12 +3,15 @@
 import asyncio
 from unittest.mock import Mock
 
+import numpy as np
 import pytest
 
+from gridtwin.ingest.clocks import ClockMonitor
+from gridtwin.ingest.validation import RESULT_DTYPE
 from gridtwin.model.sensors import Quality
 from gridtwin.model.times import get_system_time_us
 from gridtwin.protocol import gateway as wire
-from gridtwin.protocol.batch import IS_JUDGED, create_batches, encode_batch
+from gridtwin.protocol.batch import IS_JUDGED, MAX_CLOCK_LEAD_US, create_batches, encode_batch
 from gridtwin.telemetry.table import TelemetryTable
 from tests.ingest.harness import TIMEOUT_S, AdjustableClock, wait_until
 from tests.ingest.test_server import create_message
@@ -215,3 +218,25 @@ async def test_a_late_sample_has_the_time_of_arrival_unless_the_node_was_paused(
     delay_us = (await connection.receive()).time_us - requested_us
     assert delay_us >= 0
     assert (delay_us > 10**6) == was_paused
+
+
+def test_the_kernel_for_prompt_batches_records_what_the_general_checks_do():
+    generator, prompt_count = np.random.default_rng(1), 0
+    for _ in range(300):
+        results = np.zeros(3, RESULT_DTYPE)
+        results["gateway_index"], results["verdict"] = generator.permutation(4)[:3], generator.integers(0, 4, 3)
+        leads_us = [-MAX_CLOCK_LEAD_US - 1, -MAX_CLOCK_LEAD_US, -5, 0, 7, MAX_CLOCK_LEAD_US, MAX_CLOCK_LEAD_US + 1]
+        results["clock_lead_us"], results["max_lead_us"] = generator.choice(leads_us, (2, 3))
+        results["has_good_time"] = results["needs_proof"] = True
+        compiled, general, expected = ClockMonitor(4), ClockMonitor(4), results.copy()
+        compiled._gateways["verified_lead_us"] = general._gateways["verified_lead_us"] = 3_000_000
+        is_late = (np.abs(results["clock_lead_us"]) > MAX_CLOCK_LEAD_US) | (results["max_lead_us"] > MAX_CLOCK_LEAD_US)
+        assert compiled.record_if_prompt(results, 5.0) == (not is_late.any())
+        if not is_late.any():
+            general.check_leads(expected, False)
+            general.check_upper_bounds([None] * 3, expected, 10**15)
+            general.check_lags([None] * 3, bytearray(), expected, 10**15, 5.0)
+            prompt_count += 1
+        assert results.tolist() == expected.tolist()
+        assert compiled._gateways.tolist() == general._gateways.tolist()
+    assert prompt_count > 30
