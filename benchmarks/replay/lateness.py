@@ -13,7 +13,7 @@ import numpy as np
 
 from gridtwin.model.frame import Frame
 from gridtwin.model.sensors import MAX_READING_AGE_US
-from gridtwin.pipeline.schedule import MAX_EXTRA_LAG_US
+from gridtwin.pipeline.lateness import MAX_EXTRA_LAG_US
 from gridtwin.telemetry.watermark import TOLERATED_LATE_COUNT, TOLERATED_LATE_SHARE
 
 LATENESS_BOUNDS_US = (*(round(20_000 * 1.5**index) for index in range(11)), MAX_READING_AGE_US)

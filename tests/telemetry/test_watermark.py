@@ -111,7 +111,7 @@ def test_only_awaited_gateways_count_as_behind():
     delays_us = DELAY_US + 400_000 * select_gateways(10) + 1_000_000 * select_gateways(2)
     headers["reported_until_us"], headers["reported_from_us"] = START_US - delays_us, START_US - delays_us - 100_000
     tracker.add_entry(headers.tobytes(), START_US)
-    assert tracker.count_gateways(START_US, START_US - PUNCTUAL_LAG_US) == (8, GATEWAY_COUNT)
+    assert tracker.count_gateways(START_US, START_US - PUNCTUAL_LAG_US, PUNCTUAL_LAG_US) == (8, GATEWAY_COUNT, 10)
 
 
 def test_the_watermark_follows_each_change_of_a_lasting_delay():

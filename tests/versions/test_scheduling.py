@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 import structlog
 
-from gridtwin.pipeline.schedule import MAX_EXTRA_LAG_US
+from gridtwin.pipeline.lateness import MAX_EXTRA_LAG_US
 from gridtwin.versions.messages import RunAttempt
 from tests.versions.simulation import WORKERS, run_simulation
 from tests.versions.test_protocol_simulation import check_safety, get_max_gap_s

@@ -22,8 +22,7 @@ def get_polling_interval_s(shard_count: int) -> float:
 async def poll_shards(
     client: FrameClient,
     list_shards: Callable[[], Collection[int]],
-    is_leader: Callable[[], bool],
-    get_median_lag_us: Callable[[], int],
+    create_request: Callable[[], ProgressRequest],
     handle_progress: Callable[[int, ShardProgress | None], None],
 ) -> None:
     """Run until cancelled. `handle_progress` gets None for a shard of which no replica has answered."""
@@ -31,14 +30,13 @@ async def poll_shards(
 
     async def poll_shard(shard: int) -> None:
         while True:
-            polled_at_s = get_time_s()
+            polled_at_s, request = get_time_s(), create_request()
             try:
-                request = ProgressRequest(is_leader(), get_median_lag_us())
                 progress = await client.get_progress(shard, request, POLL_TIMEOUT_S)
             except GridtwinError:  # Log nodes of release 0.4.0 refuse the request.
                 progress = None
             handle_progress(shard, progress)
-            factor = 1 if is_leader() and progress is not None else STANDBY_INTERVAL_FACTOR
+            factor = 1 if request.takes_steps and progress is not None else STANDBY_INTERVAL_FACTOR
             await asyncio.sleep(polled_at_s + factor * interval_s - get_time_s())
 
     await run_for_each_shard(list_shards, poll_shard)

@@ -8,14 +8,13 @@ import math
 import statistics
 from typing import NamedTuple
 
+from gridtwin.pipeline.lateness import MAX_EXTRA_LAG_US, LagLimit
 from gridtwin.protocol.batch import MAX_CLOCK_LEAD_US
 from gridtwin.runtime.config import EstimationConfig
-from gridtwin.telemetry.messages import ShardProgress
+from gridtwin.telemetry.messages import ProgressRequest, ShardProgress
 from gridtwin.telemetry.watermark import TOLERATED_LATE_SHARE
 from gridtwin.versions.messages import IDLE_VERSION_INTERVAL_S
 
-MAX_EXTRA_LAG_US = 1_500_000
-"""The lag adds to the time for which a silent gateway's breaker can be shown wrong, which must stay below 5 s."""
 MAX_LAG_STEP_US = 350_000
 """From one attempt to the next. A replica declines an as-of time that is LAG_MARGIN_US older than the last one was."""
 MAX_LEAD_US = 100_000
@@ -64,6 +63,7 @@ class AttemptPlan(NamedTuple):
     late_shards: tuple[int, ...]
     is_paced: bool
     cancels_previous: bool
+    is_very_late: bool
 
 
 class _Watermark(NamedTuple):
@@ -85,6 +85,7 @@ class AttemptSchedule:
         self._has_waiting_step = False
         self._frames_duration_s = 0.0
         self._min_lag_us = int(settings.as_of_lag_ms * 1000)
+        self.lag_limit = LagLimit(self._min_lag_us)
         self.min_interval_s = settings.version_interval_ms / 1000
         self._stall_timeout_s = STALL_TIMEOUT_S + polling_interval_s
         self._watermarks: dict[int, _Watermark] = {}
@@ -98,8 +99,11 @@ class AttemptSchedule:
         if progress is None:
             self._watermarks.pop(shard, None)
             self._progress.pop(shard, None)
+        else:
+            self._progress[shard] = progress
+        self.lag_limit.record_progress(self._progress.values(), now_s)
+        if progress is None:
             return
-        self._progress[shard] = progress
         previous = self._watermarks.get(shard)
         advanced_at_s = previous.advanced_at_s if previous and progress.watermark_us <= previous.time_us else now_s
         self._watermarks[shard] = _Watermark(progress.watermark_us, advanced_at_s)
@@ -107,14 +111,17 @@ class AttemptSchedule:
         while len(self._step_times_us) > MAX_PENDING_STEP_COUNT:
             self._step_times_us.remove(max(self._step_times_us))
 
-    def get_median_lag_us(self) -> int:
+    def create_progress_request(self, is_leader: bool) -> ProgressRequest:
+        return ProgressRequest(is_leader, self._get_median_lag_us(), self.lag_limit.very_late_delay_us)
+
+    def _get_median_lag_us(self) -> int:
         """Of the shards whose gateways are reporting."""
         lags_us = [progress.lag_us for progress in self._progress.values() if progress.gateway_count]
         return statistics.median_low(lags_us) if lags_us else self._min_lag_us
 
     def _find_late_shards(self) -> tuple[int, ...]:
         """Return the shards that are not awaited, because what holds them back is a small share of all gateways."""
-        max_lag_us = self.get_median_lag_us() + LATE_SHARD_MARGIN_US
+        max_lag_us = self._get_median_lag_us() + LATE_SHARD_MARGIN_US
         counts = {shard: item.behind_count for shard, item in self._progress.items() if item.lag_us > max_lag_us}
         tolerated_count = TOLERATED_LATE_SHARE * sum(item.gateway_count for item in self._progress.values())
         return tuple(counts) if sum(counts.values()) <= tolerated_count else ()
@@ -145,9 +152,9 @@ class AttemptSchedule:
         A step's attempt can start before the previous one is solved, so that its frames are ready then.
         """
         newest_us = clock_us - self._min_lag_us
-        oldest_us = newest_us - min(self.extra_lag_us + MAX_LAG_STEP_US, MAX_EXTRA_LAG_US)
-        complete_us = expected_us = newest_us
-        reachable_us = newest_us + EARLY_START_US * bool(self._watermarks)
+        oldest_us = newest_us - min(self.extra_lag_us + MAX_LAG_STEP_US, self.lag_limit.max_extra_lag_us)
+        complete_us = expected_us = newest_us - self.extra_lag_us * self.lag_limit.is_held
+        reachable_us = complete_us + EARLY_START_US * bool(self._watermarks)
         late_shards = self._find_late_shards()
         for time_us, advanced_at_s in (item for shard, item in self._watermarks.items() if shard not in late_shards):
             is_advancing = now_s - advanced_at_s <= self._stall_timeout_s
@@ -187,7 +194,9 @@ class AttemptSchedule:
             self._step_started_at_s = now_s
         lead_us = max(as_of_us - expected_us, 0) if as_of_us <= target_us else None
         is_paced, cancels_previous = self.has_search_backlog, is_new_step and not follows_step and unsolved_count > 0
-        return AttemptPlan(as_of_us, lead_us, is_urgent and not is_paced, late_shards, is_paced, cancels_previous)
+        is_urgent &= not is_paced
+        is_very_late = self.extra_lag_us > MAX_EXTRA_LAG_US + 1000  # The as-of time is rounded down.
+        return AttemptPlan(as_of_us, lead_us, is_urgent, late_shards, is_paced, cancels_previous, is_very_late)
 
     def _get_due_time_s(self, has_due_step: bool, is_new_step: bool) -> float:
         """A due step that is not new has arrived late, or was reported after its attempt had started."""

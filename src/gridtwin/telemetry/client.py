@@ -69,7 +69,7 @@ class FrameClient:
         """Return the frames of `areas`, in their order, at a cut that contains each of `previous_cuts`.
 
         A replica declines an as-of time below one that it has served for the same area, or over 1 s in the past
-        (up to 4 s after earlier late requests). If no replica answers, this raises UnavailableError.
+        (up to 4.5 s after earlier late requests). If no replica answers, this raises UnavailableError.
         With `lead_us`, the replica waits for its watermark, which is expected to reach `as_of_us` in that time.
         """
         lead_s, max_wait_s = (

@@ -52,14 +52,17 @@ def _record_flushes(gateways: RecordArray, payload: ByteArray, now_us: int) -> i
 
 
 @compile_kernel
-def _compute_watermark(gateways: RecordArray, now_us: int, expected_us: int) -> tuple[int, int, int]:
+def _compute_watermark(
+    gateways: RecordArray, now_us: int, expected_us: int, very_late_delay_us: int
+) -> tuple[int, int, int, int]:
     rows: Int64Array = np.empty(len(gateways), np.int64)
     delays_us: Int64Array = np.empty(len(gateways), np.int64)
-    live_count = count = 0
+    live_count = very_late_count = count = 0
     for row in range(len(gateways)):
         gateway = gateways[row]
         if now_us - gateway["until_us"] - gateway["delay_us"] <= gateway["interval_us"] + MAX_SILENCE_US:
             live_count += 1
+            very_late_count += gateway["delay_us"] > very_late_delay_us
             if gateway["interval_us"] <= MAX_AWAITED_INTERVAL_US:
                 rows[count], delays_us[count] = row, gateway["delay_us"]
                 count += 1
@@ -77,7 +80,7 @@ def _compute_watermark(gateways: RecordArray, now_us: int, expected_us: int) -> 
         if is_punctual and now_us <= gateway["until_us"] + gateway["interval_us"] + timeout_us:
             watermark_us = min(watermark_us, gateway["until_us"])
             behind_count += gateway["until_us"] < expected_us
-    return int(watermark_us), int(behind_count), live_count
+    return int(watermark_us), int(behind_count), live_count, int(very_late_count)
 
 
 class WatermarkTracker:
@@ -96,8 +99,8 @@ class WatermarkTracker:
 
     def compute_watermark_us(self, now_us: int) -> int:
         """Return `now_us` if no gateway is awaited. The result falls when more gateways turn out to be late."""
-        return _compute_watermark(self._gateways, now_us, 0)[0]
+        return _compute_watermark(self._gateways, now_us, 0, 0)[0]
 
-    def count_gateways(self, now_us: int, expected_us: int) -> tuple[int, int]:
-        """Return how many gateways hold the watermark below `expected_us`, and how many are reporting."""
-        return _compute_watermark(self._gateways, now_us, expected_us)[1:]
+    def count_gateways(self, now_us: int, expected_us: int, very_late_delay_us: int) -> tuple[int, int, int]:
+        """Return how many gateways hold the watermark below `expected_us`, are reporting, and are very late."""
+        return _compute_watermark(self._gateways, now_us, expected_us, very_late_delay_us)[1:]
