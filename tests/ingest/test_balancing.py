@@ -13,6 +13,7 @@ from gridtwin.ingest.balancing import (
     STREAM_LOAD,
     LoadBalancer,
     MovePlan,
+    compute_interval_factor,
 )
 from gridtwin.ingest.steering import GatewaySteering
 from gridtwin.protocol.ingest import PortLoad
@@ -158,3 +159,18 @@ def test_a_writer_whose_faults_recur_must_be_healthy_for_longer():
             balancer.record_own_load(0.1, 0.0, 0, True, BALANCING_INTERVAL_S)
             waits_s[-1] += BALANCING_INTERVAL_S
     assert waits_s == [3, 6, 12, 24, 30, 3]
+
+
+@pytest.mark.parametrize(
+    ("port_loads", "expected"),
+    [
+        ((0.0, 0.0, 0.0), 1.0),
+        ((0.7, 0.0, 0.0), 1.0),
+        ((0.05, 0.05, 0.05), 1.0),
+        ((0.4, 0.4, 0.0), 1.5),
+        ((0.3,) * 3, 2.0),
+    ],
+)
+def test_only_several_busy_writers_commit_less_often(port_loads, expected):
+    reports = [PortLoad(name, load, load, 1, True) for name, load in zip(NAMES, port_loads, strict=True)]
+    assert compute_interval_factor(reports) == pytest.approx(expected)

@@ -25,6 +25,8 @@ MIN_HEALTHY_DURATION_S = 3.0
 MAX_HEALTHY_DURATION_S = 30.0
 """The time for which a node must be healthy before it accepts gateways doubles up to this if its faults recur."""
 REPORT_LIFETIME_S = 1.0
+MIN_STRETCHING_LOAD = 0.25
+"""The sum of a shard's port loads from which several writers commit less often. At twice that, they do so in full."""
 
 
 class MovePlan(NamedTuple):
@@ -92,6 +94,18 @@ class LoadBalancer:
             return None
         count = CORRECTION_FACTOR * (own.load - target.load) * own.gateway_count / max(own.port_load, 0.01)
         return MovePlan(target.name, min(math.ceil(count), MAX_MOVE_COUNT))
+
+
+def compute_interval_factor(reports: Sequence[PortLoad]) -> float:
+    """Return the multiple of the group commit interval: 1.5 with two equally busy writers, and 2 with three.
+
+    Gateways spread when the CPU is short, and three times the entries would keep it so.
+    """
+    total_load = sum(report.port_load for report in reports)
+    if total_load <= MIN_STRETCHING_LOAD:
+        return 1.0
+    writer_count = total_load**2 / sum(report.port_load**2 for report in reports)
+    return 1 + (writer_count - 1) / 2 * min(total_load / MIN_STRETCHING_LOAD - 1, 1.0)
 
 
 def _find_lighter_peer(own: PortLoad, reports: Iterable[PortLoad]) -> PortLoad | None:

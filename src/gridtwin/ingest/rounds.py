@@ -16,6 +16,8 @@ class RoundTimer:
 
     def __init__(self, interval_s: float) -> None:
         self._interval_s = interval_s
+        self.interval_factor = 1.0
+        """It does not apply to expedited rounds."""
         self._scheduled_s = time.monotonic()
         self._expedited_until_s = 0.0
         self._wakeup: asyncio.Future[None] | None = None
@@ -37,10 +39,10 @@ class RoundTimer:
         earliest_s = time.monotonic()
         await asyncio.sleep(0)
         while True:
-            now_s, interval_s = time.monotonic(), self._interval_s
+            now_s, interval_s = time.monotonic(), self.interval_factor * self._interval_s
             if now_s < self._expedited_until_s:
-                interval_s = min(interval_s, EXPEDITED_INTERVAL_S)
-                earliest_s = max(earliest_s, min(now_s, self._scheduled_s + self._interval_s))
+                earliest_s = max(earliest_s, min(now_s, self._scheduled_s + interval_s))
+                interval_s = min(self._interval_s, EXPEDITED_INTERVAL_S)
             due_s = max(self._scheduled_s + interval_s, earliest_s)
             if due_s - now_s < 0.0005:  # The event loop's timers have a resolution of 1 ms.
                 self._scheduled_s = due_s

@@ -116,7 +116,8 @@ class LogConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_de
 
 class IngestConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     group_commit_ms: float = 20.0
-    """How often a log node reads its gateways and appends an entry; see journal/gateway-port.md."""
+    """How often a log node reads its gateways and appends an entry; see journal/gateway-port.md. While the replicas of
+    a busy shard share its gateways, each takes up to twice as long."""
     max_gateway_bytes_per_s: int = 16 * 2**20
     """The live bytes that one gateway may send, with a burst of 16 s. A reading has 10 bytes."""
 
