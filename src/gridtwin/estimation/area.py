@@ -107,7 +107,7 @@ class Area:
         self._settings.reset()
         self._backups.reset()
         self.explainer.clear()
-        self._is_reset = True
+        self._is_reset, self._is_handover_pending = True, False
         self._adopted: tuple[State | None, int] | None = None
         """The state and the as-of time of a checkpoint that no frame has followed yet."""
         max_age_us = self._builder.max_reading_age_us
@@ -202,6 +202,9 @@ class Area:
                 self._adopted = state, self._adopted[1]
                 self.explainer.hidden_openings.load_injections(state.buses[:, 2], self._base_mva, self._adopted[1])
             self._reject_rows(self._states.find_rejected_rows())
+            self._is_handover_pending = True
+            if self._rejects_bad_data and self._states.has_model_doubts(state):
+                self.explainer.request_handover()
 
     def create_checkpoint(self) -> bytes:
         return (
@@ -371,6 +374,9 @@ class Area:
             return State(*tables, state.rejections)
         state = self._labeller.label_estimate(frame, self.solver.structure, tie_table, is_grid_silent, tables)
         reported = frame.quantities, frame.breakers
+        if self._is_handover_pending and not self.explainer.awaits_first_search:
+            self._is_handover_pending = False
+            self.final_checks.end_handover()
         self.final_checks.set_search_wait(self.explainer.waited_us)
         check_state(
             self.final_checks,

@@ -134,6 +134,11 @@ class Explainer:
         return self._running is not None and self._running.urgency >= Urgency.PROMPT
 
     @property
+    def awaits_first_search(self) -> bool:
+        """Whether a search is due or running, and none has ended since `clear`."""
+        return self._concluded_as_of_us == 0 and self._urgency >= Urgency.DEFERRABLE
+
+    @property
     def is_unresolved(self) -> bool:
         """Whether the conclusion is known not to explain the readings."""
         return self._urgency == Urgency.URGENT

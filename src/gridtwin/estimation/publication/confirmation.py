@@ -6,8 +6,10 @@ It changes no value. Whichever explanation the estimator has chosen, each sigma 
 2. An injection whose reading is over 5 s old has stepped since, and with it an equally old flow that supplies it.
 3. A change of the value is wrong, until readings from after its publication confirm it, and no search is pending.
 4. A doubt that has widened the sigma still holds, until the readings of that time are replaced.
+5. The doubts of the area's previous estimator still hold, until this one has searched.
 
-The last two need a series of live versions. `history.hindsight` is their form for a past state.
+The last three need a series of live versions, and apply to a zero injection too. `history.hindsight` is their form for
+a past state.
 See journal/final-checks.md.
 """
 
@@ -15,7 +17,7 @@ import math
 
 import numpy as np
 
-from gridtwin.arrays import IndexArray, Int64Array, RecordArray
+from gridtwin.arrays import BoolArray, FloatArray, IndexArray, Int64Array, RecordArray
 from gridtwin.columns import Columns
 from gridtwin.estimation.compilation import (
     compile_entry,
@@ -59,7 +61,7 @@ MIN_VOLTAGE_ERROR_PU, MIN_POWER_ERROR_MW = 0.01, 5.0
 """Derived: a smaller error is no false value."""
 OLD_READING_SHARE = 0.05
 """Fitted: six of these cover a step of 30%, and a sigma of this share of the value still counts as covered."""
-_SENSOR_REJECTED = int(Reason.SENSOR_REJECTED)
+_SENSOR_REJECTED, _DETERMINED = int(Reason.SENSOR_REJECTED), int(Reason.DETERMINED)
 _FAR_END = 2
 """The bit in which the cells of the same flow at the two ends of a branch differ."""
 
@@ -110,6 +112,16 @@ def _raise_sigma(index: CellIndex, buses: RecordArray, branches: RecordArray, ce
         target["sigma"] = min_sigma
         if branch >= 0 and branches[branch, LOADING_COLUMN].sigma < min_sigma * index.loading_scales[branch]:
             branches[branch, LOADING_COLUMN].sigma = min_sigma * index.loading_scales[branch]
+
+
+@compile_helper
+def _keep_doubt(index: CellIndex, buses: RecordArray, branches: RecordArray, cell: int, min_sigma: float) -> None:
+    """Like `_raise_sigma`, but also for an injection that is exactly zero only by the model."""
+    target = get_cell(buses, branches, cell)
+    is_injection = cell < buses.size and cell % CELLS_PER_ELEMENT > ANGLE_COLUMN
+    if is_injection and target["sigma"] == 0 and target["reason"] == _DETERMINED:
+        target["sigma"] = min_sigma
+    _raise_sigma(index, buses, branches, cell, min_sigma)
 
 
 @compile_inline
@@ -225,6 +237,12 @@ def _needs_record(past: RecordArray) -> bool:
     return _compute_min_sigma(past, float(past["latest_value"])) > max(float(past["noise_sigma"]), harmless_sigma)
 
 
+def find_undecided_injections(buses: RecordArray) -> BoolArray:
+    """Return the P and Q of a state's `buses` that are unknown although their area has been solved."""
+    reasons = buses["reason"][:, ANGLE_COLUMN + 1 :]
+    return np.asarray((reasons == Reason.CONTRADICTED.value) | (reasons == Reason.UNOBSERVABLE.value))
+
+
 @define_struct
 class ConfirmationHistory(Struct):
     """What one area's live versions have published, for the rules 3 and 4."""
@@ -236,6 +254,8 @@ class ConfirmationHistory(Struct):
     """For how long the area has waited for a search. The readings of that time may be faulty, and confirm nothing."""
     has_doubt: bool
     """Whether a checkpoint may need a record of any cell."""
+    adopted_sigmas: FloatArray
+    """Of each cell, for rule 5; empty once that has ended."""
 
     def __init__(self, index: CellIndex, bus_keys: Int64Array, branch_keys: Int64Array) -> None:
         self.index, self._bus_count, self.has_doubt = index, len(bus_keys), True
@@ -244,6 +264,7 @@ class ConfirmationHistory(Struct):
         self.cells["is_voltage"][VOLTAGE_COLUMN : CELLS_PER_ELEMENT * len(bus_keys) : CELLS_PER_ELEMENT] = True
         self.cells["confirmed_value"] = self.cells["latest_value"] = np.nan
         self.cells["held_share"], self.cells["noise_sigma"] = OLD_HELD_SIGMA_SHARE, np.inf
+        self.adopted_sigmas = np.zeros(0)
 
     def encode_doubts(self) -> bytes:
         if not self.has_doubt:
@@ -258,6 +279,9 @@ class ConfirmationHistory(Struct):
             cells = np.concatenate([state.buses, state.branches[:, :CELLS_PER_ELEMENT]]).ravel()
             history["confirmed_value"] = history["latest_value"] = cells["value"]
             history["noise_sigma"] = np.where(cells["sigma"] > 0, cells["sigma"], np.inf)
+            self.adopted_sigmas = np.nan_to_num(cells["sigma"]).astype(np.float64)
+            injections = self.adopted_sigmas.reshape(-1, CELLS_PER_ELEMENT)[: self._bus_count, ANGLE_COLUMN + 1 :]
+            injections[find_undecided_injections(state.buses)] = MAX_HELD_SIGMA_MW
         is_on_branch, self.as_of_us = doubts["column"] >= CELLS_PER_ELEMENT, as_of_us
         for is_selected, first, stop in ((~is_on_branch, 0, self._bus_count), (is_on_branch, self._bus_count, None)):
             elements, is_found = find_rows(self._keys[first:stop], doubts["key"])
@@ -291,7 +315,7 @@ def cover_history(
     ages_us: IndexArray,
     as_of_us: int,
 ) -> None:
-    """Add a live version's `buses` and `branches` to the history, and apply the rules 3 and 4 to them.
+    """Add a live version's `buses` and `branches` to the history, and apply the rules 3 to 5 to them.
 
     `quantities` are its frame's, and `ages_us` are of the oldest reading near each bus.
     """
@@ -323,11 +347,13 @@ def cover_history(
     for cell in range(len(history)):
         min_sigma = np.float64(history[cell].min_sigma)
         if history[cell].sigma < min_sigma:
-            _raise_sigma(index, buses, branches, cell, min_sigma)
+            _keep_doubt(index, buses, branches, cell, min_sigma)
         if history[cell].is_read and cell >= buses.size and history[cell ^ _FAR_END].sigma < min_sigma:
             for other in _list_dependent_cells(index, len(buses), cell):
                 if not history[other].is_read and (other == cell ^ _FAR_END or min_sigma > MAX_HELD_SIGMA_MW):
                     _raise_sigma(index, buses, branches, other, min_sigma)
+    for cell in range(len(confirmation.adopted_sigmas)):
+        _keep_doubt(index, buses, branches, cell, confirmation.adopted_sigmas[cell])
     confirmation.has_doubt = doubt_count > 0
 
 

@@ -57,6 +57,10 @@ class FinalChecks(Struct):
     def set_search_wait(self, duration_us: int) -> None:
         self._confirmation.search_wait_us = duration_us
 
+    def end_handover(self) -> None:
+        """Stop holding the sigmas of the state that `adopt_values` got."""
+        self._confirmation.adopted_sigmas = np.zeros(0)
+
     def encode_sections(self) -> bytes:
         values, statuses = self._confirmation.encode_doubts(), self._latches.encode_doubts()
         return encode_section(Section.UNCONFIRMED_VALUES, values) + encode_section(Section.STATUS_DOUBTS, statuses)

@@ -15,6 +15,7 @@ from gridtwin.estimation.network.layout import StateTables, Tables
 from gridtwin.estimation.network.tables import TableBuilder
 from gridtwin.estimation.parameters import MISFIT_TIME_S, VOLATILITY_TIME_S
 from gridtwin.estimation.publication import agreement, discounts, labels, silence
+from gridtwin.estimation.publication.confirmation import find_undecided_injections
 from gridtwin.estimation.publication.loadings import CurrentLoadings
 from gridtwin.estimation.publication.rejections import SensorIndex, list_rejections
 from gridtwin.estimation.publication.settings import NO_PARAMETERS
@@ -81,6 +82,12 @@ class StateBuilder(Struct):
         lag.adopt_sigmas(tables, state, self._base_mva)
         self._history_s, self._published_at_us = VOLATILITY_TIME_S, 0
         self.rejections = np.array(state.rejections, REJECTION_DTYPE)
+
+    def has_model_doubts(self, state: State) -> bool:
+        """Return whether `state` doubts a zero injection or a parameter, which only a search can do again."""
+        buses = state.buses[self._tables.buses["constraint_weight"][: self._tables.own_count] > 0]
+        is_doubted = (buses["sigma"][:, 2:] > 0) | find_undecided_injections(buses)
+        return bool(is_doubted.any() or (state.settings["kind"] >= SettingKind.TAP_RATIO).any())
 
     def encode_flush_intervals(self) -> bytes:
         if self.gateways.max_interval_us <= DELIVERY_ALLOWANCE_US:
