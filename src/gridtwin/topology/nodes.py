@@ -333,7 +333,8 @@ def write_nodes(
             if cells[column].reason == CONTRADICTED:
                 _cover_missing_load(group, state, section, column, math.nan)
             elif not scratch.mains[section].is_valid and not scratch.mains[section].score:
-                _cover_missing_load(group, state, section, column, abs(cells[column].value) * COVERED_FRACTION)
+                sigma = math.hypot(cells[column].sigma, COVERED_FRACTION * cells[column].value)
+                _cover_missing_load(group, state, section, column, sigma)
     return need
 
 

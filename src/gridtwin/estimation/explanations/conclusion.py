@@ -17,7 +17,7 @@ from gridtwin.estimation.explanations.energization import find_impossible_openin
 from gridtwin.estimation.explanations.equations import CLOSED_BRANCH
 from gridtwin.estimation.explanations.hypotheses import GATEWAY_KINDS, KNOWN_CHANGE, Explanation, Hypothesis, Kind
 from gridtwin.estimation.explanations.model_errors import close_outer_loops, compute_angle_variances, score_model_levels
-from gridtwin.estimation.explanations.newer_readings import find_unconfirmed_faults
+from gridtwin.estimation.explanations.newer_readings import find_unconfirmed_faults, measure_displaced_load_variances
 from gridtwin.estimation.explanations.openings import bound_openings, find_marginal_openings
 from gridtwin.estimation.explanations.positions import compute_position_ages_us, resolve_positions
 from gridtwin.estimation.explanations.protection import find_angle_conflicts, measure_protection_variances
@@ -180,7 +180,7 @@ def conclude_search(
         findings = _list_findings(search, analysis, alternatives, corrections, shunt_corrections)
     protection_variances = yield from measure_protection_variances(search, analysis, is_near, connections.line_powers)
     protection_variances += connections.rival_variances + (yield from measure_rival_variances(search, rivals))
-    protection_variances += change_variances
+    protection_variances += change_variances + (yield from measure_displaced_load_variances(search, plausible))
     has_missing_load = np.zeros(region.bus_count, np.bool_)
     has_missing_load[layout.constrained_buses[[item.subject for item in shared if item.kind == Kind.LOAD]]] = True
     has_missing_load[layout.constrained_buses] |= connections.is_balance_free[layout.constrained_buses]

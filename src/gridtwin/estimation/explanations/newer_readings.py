@@ -1,14 +1,15 @@
 """Withdraws the blame from readings that only older scans contradict.
 
 A fault of the sensor and a change of the grid give the same readings until one of the others is scanned again. Such a
-reading stays discarded, but its sensor is not listed as rejected, and the sigmas cover that change.
+reading stays discarded, but its sensor is not listed as rejected, and the sigmas cover that change. They also cover the
+change of another load, where only older scans beside a step suggest a load that the model lacks.
 """
 
 import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray
 from gridtwin.estimation import parameters
-from gridtwin.estimation.explanations.hypotheses import Kind
+from gridtwin.estimation.explanations.hypotheses import Explanation, Kind
 from gridtwin.estimation.explanations.rivals import compute_values, cover_shifts
 from gridtwin.estimation.explanations.search import Search, Steps
 
@@ -51,3 +52,29 @@ def find_unconfirmed_faults(search: Search, was_trusted: BoolArray) -> Steps[tup
             shifts = compute_values(scorer, analysis.fit.point) - believed
             cover_shifts(region, shifts, parameters.RIVAL_SIGMAS, variances)
     return is_unconfirmed, variances
+
+
+def measure_displaced_load_variances(search: Search, plausible: list[Explanation]) -> Steps[FloatArray]:
+    """Return what each reading element's estimate gains if a suspected load is a change that older scans precede."""
+    hypotheses, scorer, region = search.hypotheses, search.scorer, search.scorer.region
+    readings, variances = hypotheses.evidence.readings, np.zeros(hypotheses.evidence.readings.shape)
+    is_scanned = hypotheses.has_reading & (readings["confirmed_age_us"] > parameters.MAX_PROMPT_AGE_US)
+    is_scanned[: region.bus_count] = False
+    loads = {item: rival for rival in reversed(plausible) for item in rival if item.kind == Kind.LOAD}
+    for load in sorted(loads)[: MAX_TEST_COUNT * bool(is_scanned.any())]:
+        point = search.get_fit(loads[load]).point
+        believed = compute_values(scorer, point)
+        size = np.abs(believed[region.bus_count + hypotheses.find_buses(load)]).max()
+        is_near = hypotheses.get_hop_counts(load)[region.element_bus] <= parameters.CLUSTER_HOP_COUNT
+        step_ages_us = readings["step_age_us"][is_near[:, None] & (readings["step_size"] > size / 2)]
+        is_older = is_scanned & (readings["confirmed_age_us"] > step_ages_us.max(initial=0))
+        if not (len(step_ages_us) and is_older[is_near].any()):
+            continue
+        assumptions = hypotheses.create_assumptions(loads[load] - {load})
+        assumptions.added_variances[: len(readings)] += is_older * size**2
+        analysis = scorer.analyze(assumptions, scorer.solve(assumptions, point, 1))
+        yield
+        if analysis.gains.flat[hypotheses.get_effect(load)[0]].max() < parameters.READMISSION_SIGMAS**2:
+            shifts = compute_values(scorer, analysis.fit.point) - believed
+            cover_shifts(region, shifts, parameters.RIVAL_SIGMAS, variances)
+    return variances
