@@ -52,3 +52,12 @@ def test_a_reported_tap_change_keeps_a_biased_sensor_listed(seed):
     for _ in range(8):
         timeline.due_times_s[timeline.sensor_ids == "p5from"] = 0
         assert timeline.list_rejected_sensors(timeline.advance(1)) == ["p5from"]
+
+
+@pytest.mark.parametrize("seed", [142, 160])
+def test_a_load_step_that_fits_as_a_load_that_the_model_lacks_gives_no_false_value(seed):
+    """The flow into bus 7, which has no injection, is scanned seconds before the flow out of it."""
+    timeline = create_staggered_timeline(seed)
+    timeline.change_load(8, 12)
+    timeline.advance(10)
+    assert not any(timeline.list_errors(sample.time_s, sample.state, 5.0) for sample in timeline.samples)

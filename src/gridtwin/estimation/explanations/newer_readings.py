@@ -61,11 +61,14 @@ def measure_displaced_load_variances(search: Search, plausible: list[Explanation
     is_scanned = hypotheses.has_reading & (readings["confirmed_age_us"] > parameters.MAX_PROMPT_AGE_US)
     is_scanned[: region.bus_count] = False
     loads = {item: rival for rival in reversed(plausible) for item in rival if item.kind == Kind.LOAD}
-    for load in sorted(loads)[: MAX_TEST_COUNT * bool(is_scanned.any())]:
-        point = search.get_fit(loads[load]).point
+    for load in sorted(loads)[:MAX_TEST_COUNT]:
+        is_near = hypotheses.get_hop_counts(load)[region.element_bus] <= parameters.CLUSTER_HOP_COUNT
+        if not (readings["step_size"][is_near].any() and is_scanned[is_near].any()):
+            continue
+        point = scorer.solve(hypotheses.create_assumptions(loads[load]), search.get_fit(search.best).point).point
+        yield
         believed = compute_values(scorer, point)
         size = np.abs(believed[region.bus_count + hypotheses.find_buses(load)]).max()
-        is_near = hypotheses.get_hop_counts(load)[region.element_bus] <= parameters.CLUSTER_HOP_COUNT
         step_ages_us = readings["step_age_us"][is_near[:, None] & (readings["step_size"] > size / 2)]
         is_older = is_scanned & (readings["confirmed_age_us"] > step_ages_us.max(initial=0))
         if not (len(step_ages_us) and is_older[is_near].any()):
