@@ -12,6 +12,8 @@ from benchmarks.replay import twins
 from benchmarks.replay.pipeline import START_US
 from gridtwin.estimation.publication.confirmation import COVERING_SIGMAS
 from gridtwin.model.gateways import DELIVERY_ALLOWANCE_US, MAX_LATENESS_US
+from gridtwin.model.sensors import Position
+from gridtwin.model.state import Label
 from gridtwin.simulator.instances import NETWORKS, InstanceSpace, create_instance
 from gridtwin.simulator.tables import GridChangeKind
 from tests.estimation.timeline import FEEDER_ID, INTERVAL_S, LOADS, Timeline, create_ring_system
@@ -69,6 +71,23 @@ def test_one_noisy_reading_of_the_only_voltage_behind_a_transformer_equals_a_mov
     del timeline.filters["v8"]
     timeline.advance(0.2)  # Until the next reading.
     assert abs(timeline.advance(0.3).buses[bus, 0]["value"] - true_pu) < abs(error_pu) / 2
+
+
+def test_opening_that_one_gateway_reports_equals_a_false_status_until_the_next_scan():
+    """Q102. Both histories have an unknown position until then, and the right one afterwards."""
+    system = create_ring_system(scanned_buses=LOADS)
+    timeline, twin = Timeline(system), Timeline(system)
+    for history in (timeline, twin):
+        history.advance(1)
+    timeline.filters["cb7from"] = lambda _: float(Position.OPEN)
+    timeline.due_times_s[timeline.sensor_ids == "cb7from"] = 0
+    twin.switch_branch(7, False, [0])
+    breaker = timeline.find_breaker(7, 0)
+    for history in (timeline, twin):
+        assert history.advance(8.9).breakers[breaker]["label"] == Label.UNKNOWN
+    assert [item.value.tolist() for item in timeline.readings] == [item.value.tolist() for item in twin.readings]
+    positions = [history.advance(1).breakers[breaker]["position"] for history in (timeline, twin)]
+    assert positions == [Position.CLOSED, Position.OPEN]
 
 
 async def test_voltage_that_is_inferred_across_a_frozen_gateways_trip_is_right_in_a_twin(monkeypatch):

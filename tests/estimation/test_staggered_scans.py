@@ -61,3 +61,19 @@ def test_a_load_step_that_fits_as_a_load_that_the_model_lacks_gives_no_false_val
     timeline.change_load(8, 12)
     timeline.advance(10)
     assert not any(timeline.list_errors(sample.time_s, sample.state, 5.0) for sample in timeline.samples)
+
+
+@pytest.mark.parametrize("area_count", [1, 3])
+def test_a_flow_that_a_reported_generator_stop_reverses_is_not_listed_as_reversed(area_count):
+    """Q101. The other sensors have only their advanced scans from before the stop."""
+    timeline = Timeline(create_ring_system(area_count, scanned_buses=LOADS), 7)
+    timeline.change_load(3, 23.8)
+    timeline.advance(2)
+    timeline.change_setting("generator", 0)
+    before_mw, after_mw = (truth.branches[timeline.find_branch(4), 0] for truth in timeline.truths[-2:])
+    assert after_mw == pytest.approx(-before_mw, abs=0.1)
+    timeline.advance(1)
+    timeline.due_times_s[timeline.sensor_ids == "p4from"] = 0
+    timeline.advance(5)
+    assert not any(timeline.list_rejected_sensors(sample.state) for sample in timeline.samples[30:])
+    assert timeline.list_lasting_errors() == []

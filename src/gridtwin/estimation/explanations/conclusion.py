@@ -128,7 +128,7 @@ def conclude_search(
     was_trusted = np.zeros_like(is_rejected)
     was_trusted[source.elements] = ~was_rejected[source.source_elements]
     is_unconfirmed, change_variances = yield from find_unconfirmed_faults(search, was_trusted)
-    is_rejected &= ~is_unconfirmed
+    is_rejected &= ~(is_unconfirmed | transformations.is_supported)
     assumptions.added_variances[: len(lasting)] = np.maximum(lasting, obsolete)
     # An injection reading excludes the shunt, so it constrains the flows only as far as the shunt is known.
     shunts = {

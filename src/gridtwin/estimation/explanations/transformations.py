@@ -17,6 +17,8 @@ from gridtwin.estimation.explanations.search import Search, Steps
 
 MIN_ERROR_RATIO = 0.9
 """The error of a reading that is ten times too large, relative to that reading. A reversal's is 2."""
+MIN_REVERSAL_ERROR_RATIO = 1.8
+"""The same for a reading that has stepped by more than its value, as in a reversal."""
 MAX_ERROR_RATIO = 2.5
 """The largest such error, that of a reversal, with a margin for noise and losses."""
 
@@ -25,13 +27,15 @@ class Transformations(NamedTuple):
     unconfirmed: Explanation
     is_confirmed: BoolArray
     """For each reading of the region."""
+    is_supported: BoolArray
+    """The others exclude its fault, although too imprecisely to confirm its value. Its sensor is not listed."""
 
 
 def check_transformations(search: Search, explanation: Explanation) -> Steps[Transformations]:
     """Compare each transformed reading with its estimate under `explanation`, without its group of readings."""
     hypotheses, scorer = search.hypotheses, search.scorer
     is_transformed = _find_transformed_readings(hypotheses)
-    is_confirmed = np.zeros_like(is_transformed)
+    is_confirmed, is_supported = np.zeros((2, *is_transformed.shape), np.bool_)
     for rows in _group_readings(hypotheses, is_transformed):
         assumptions = hypotheses.create_assumptions(explanation)
         if np.isinf(assumptions.added_variances.flat[rows]).all():
@@ -52,10 +56,15 @@ def check_transformations(search: Search, explanation: Explanation) -> Steps[Tra
         is_recent = hypotheses.evidence.readings["step_size"].flat[rows] > 0
         is_fault_refuted |= is_recent & (is_recent & is_agreeing & is_fault_refuted).any()
         is_confirmed.flat[rows] = is_agreeing & is_fault_refuted & analysis.fit.is_converged
-        if is_confirmed.flat[rows].any() and (yield from _fits_reversal(search, explanation, rows, analysis.fit)):
-            is_confirmed.flat[rows] = False
+        is_reversal = hypotheses.evidence.readings["latest_step_size"].flat[rows] > np.abs(values)
+        is_fault_refuted |= is_reversal & (
+            MIN_REVERSAL_ERROR_RATIO * np.abs(values) - errors > parameters.REFUTATION_SIGMAS * sigmas
+        )
+        is_supported.flat[rows] = is_agreeing & is_fault_refuted & analysis.fit.is_converged
+        if is_supported.flat[rows].any() and (yield from _fits_reversal(search, explanation, rows, analysis.fit)):
+            is_confirmed.flat[rows] = is_supported.flat[rows] = False
     rows = np.flatnonzero(is_transformed & ~is_confirmed)
-    return Transformations(frozenset(Hypothesis(Kind.SENSOR, row) for row in rows.tolist()), is_confirmed)
+    return Transformations(frozenset(Hypothesis(Kind.SENSOR, row) for row in rows.tolist()), is_confirmed, is_supported)
 
 
 def _measure_discarded_error(search: Search, analysis: Analysis, is_transformed: BoolArray, rows: Int64Array) -> float:
