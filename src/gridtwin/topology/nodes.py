@@ -5,6 +5,7 @@ from typing import Any
 
 from gridtwin.arrays import RecordArray
 from gridtwin.estimation.compilation import compile_helper, compile_inline
+from gridtwin.estimation.publication.confirmation import MIN_POWER_ERROR_MW
 from gridtwin.model.frame import QuantityFlag
 from gridtwin.topology.cells import (
     CONTRADICTED,
@@ -29,6 +30,8 @@ from gridtwin.topology.positions import CRITICAL, LIVE_VOLTAGE_PU, Readings, Sta
 NOISE_SIGMAS = 4.0
 COVERED_FRACTION = 0.2
 """As in the estimator, a voltage's sigma is at least this fraction of the distance to a reading beyond its noise."""
+MIN_DOUBT_SIGMA_MW = COVERED_FRACTION * MIN_POWER_ERROR_MW
+"""A smaller sigma covers no error that would be a false value."""
 _ZERO = int(QuantityFlag.ZERO)
 
 
@@ -291,8 +294,13 @@ def _write_injections(
                 reduced.buses[group.sections[terminal.section].bus, column],
                 terminal.p_row if column == 2 else terminal.q_row,
             )
-            if cell.label != OBSERVED and is_usable(readings.quantities, row):
-                sigma = COVERED_FRACTION * abs(cell.value - readings.quantities[row].value)
+            if not is_usable(readings.quantities, row):
+                continue
+            # The estimator takes the meter for that of the whole section, so its doubt may be about any node.
+            reading = readings.quantities[row]
+            is_doubted = cell.sigma > MIN_DOUBT_SIGMA_MW and cell.sigma**2 > DISAGREEMENT_SIGMAS**2 * reading.variance
+            if cell.label != OBSERVED or is_doubted:
+                sigma = max(COVERED_FRACTION * abs(cell.value - reading.value), cell.sigma * is_doubted)
                 _cover_missing_load(group, state, terminal.section, column, sigma)
     return need
 
