@@ -18,11 +18,7 @@ from tests.polling import TIMEOUT_S
 ESTIMATION = EstimationConfig(version_interval_ms=200.0)
 
 
-def mark_open_bug(reason, strict=True):
-    return pytest.mark.xfail(raises=AssertionError, strict=strict, reason=reason)
-
-
-@mark_open_bug("C6: good readings from the wrong time keep the as-of time from going back", strict=False)
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="C6: readings from the wrong time hold the as-of time")
 async def test_versions_follow_a_corrected_clock_that_the_gateways_shared(small_system, tmp_path):
     config_path = initialize_cluster(tmp_path, small_system, LAYOUT, estimation=ESTIMATION)
     row = (small_system.sensors.kind == SensorKind.VOLTAGE_PU).argmax()

@@ -1,4 +1,4 @@
-"""Open faults of the topology processor."""
+"""Field conditions in substations, marked where the code fails them."""
 
 from pathlib import Path
 
@@ -6,9 +6,15 @@ import pytest
 
 from benchmarks.replay.scenario import Replay, parse_options
 
+FROZEN_GATEWAYS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="E29: a line trips between two frozen gateways, one of them with noise"
+)
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T3: false values for over 1 s in substations")
-@pytest.mark.parametrize(("seed", "start_s", "end_s"), [(2, 18, 22), (3, 32, 35)], ids=["dead_bay", "false_flows"])
+
+@pytest.mark.parametrize(
+    ("seed", "start_s", "end_s"),
+    [pytest.param(2, 18, 22, id="dead_bay"), pytest.param(3, 32, 35, id="frozen_gateways", marks=FROZEN_GATEWAYS)],
+)
 async def test_field_conditions_in_substations_give_no_false_value(tmp_path, seed, start_s, end_s):
     text = (Path(__file__).parents[2] / "scenarios" / "field_small.toml").read_text()
     (path := tmp_path / "field.toml").write_text(text.replace("[grid]\n", '[grid]\nsubstations = "mixed"\n'))
