@@ -1,6 +1,6 @@
 # Wrong and missing switch statuses
 
-Continues [topology-processor](topology-processor.md), and closes T1 and most of T3. [The user guide](../docs/substations.md#the-topology-processor) has the rules.
+Continues [topology-processor](topology-processor.md), and closes T1, T3 and T7. [The user guide](../docs/substations.md#the-topology-processor) has the rules.
 
 ## Statuses that no meter contradicts
 
@@ -74,3 +74,18 @@ Giving reports a gateway-wide hypothesis in the search was not tried: it would c
 
 T3's replay (seed 3, 11 to 16 s) has no violation now, and had been deleted. `tests/known_bugs/test_substations.py` replays two windows that still fail: the dead bay of seed 2, and false flows for 1.9 s
 in seed 3, whose cause was not traced. Over 35 s, the seeds now have 2 and 24 violations.
+
+## The causes of T3
+
+Whole replays of both seeds, traced value by value, had four causes. The first guess, that the dead bay was undecidable, was wrong: the estimator had doubted it, and then ended the doubt.
+
+| Wrong answer | Cause | Fix | Test |
+|---|---|---|---|
+| Seed 2: a dead bay was live for 2.8 s | An ended flow's breakers count as closed if the angles at the line's ends agree. That test allowed for noise only, and the opening moved the angles by 0.00007 rad, less than errors of the other lines do. | It has the same tolerance as the test for an opening | `test_small_ended_flows.py` |
+| Seed 3: ten values were false for 1.1 s after an expansion | The new estimator had no conclusion, and so none of its sigmas. The held sigmas spared zero injections, and a checkpoint lists only some values. | An adopted state's sigmas hold until the area's first search, which a doubted zero injection or parameter now requests. Held sigmas apply to zero injections. | `test_handover_sigmas.py` |
+| Both seeds: a node's injection was 0 ± 0 beside a load that the model lacks, for 1.1 to 1.4 s | The section's injection had a sigma of 5 MW, but only the node of the known load got it | Every node of the section gets it, if it exceeds 1 MW and the meter's noise | `test_injection_doubts.py` |
+| Seed 3: false flows for up to 3.3 s | A line trips between two frozen gateways, one of them with noise. Substations have no part in it. | None: it is E29 | `tests/known_bugs/test_substations.py` |
+
+Giving the sigma only to sections with undecided positions fixed one of seed 2's two periods, so the rule has no such condition. A load step therefore widens its section's nodes until the next reading confirms it.
+
+With these fixes and those of E31, H9 and Q101, the 120 held-out instances from seed 460000 have a mean coverage of 97.58%, for 97.59% before, and the same failures.

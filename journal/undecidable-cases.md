@@ -1,13 +1,14 @@
-# Three wrong answers that no estimator can avoid
+# Cases that no estimator can decide
 
 A case is undecidable if a history without a fault, its *twin*, fits every noise-free reading within 3 sigma, and the published value is right in it.
-`tests/estimation/test_indistinguishable_histories.py` has the twins and asserts the protections. The checker counts all three as before.
+`tests/estimation/test_indistinguishable_histories.py` has the twins and asserts the protections. The checker counts them as before.
 
 | Case | Twin | Protection |
 |---|---|---|
 | E42: a feeder trips just after its gateways went offline | Its loads stop instead. The offline gateways send nothing, and every other meter reads the same, whatever the size of the step. | The buses are withheld one flush interval plus 1 s after the last report; plus 0.35 s if a meter nearby has stepped |
 | E41: one noisy reading of the only voltage behind a transformer | The tap has moved by one step | Five sigmas cover the earlier value, and the next reading restores it |
 | E30: instance 460680 infers a voltage across a branch of 0.4 MW that has tripped behind a frozen gateway | The branch is closed. The largest misfit is under 3 sigma. | The value is within 3 sigma of truth. The trip has the protection of [disputes](gateway-disputes.md), which needs a second gateway's reading. |
+| Q102: an opening that one gateway reports is unknown until the next scan | A false `open` gives the same readings, bit for bit | The position is unknown from 2.35 s after the report, and right after the scan |
 
 ## E30
 

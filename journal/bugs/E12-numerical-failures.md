@@ -33,7 +33,8 @@ sensor plan. `solver/variances.py` now keeps the excess of those rows.
 **Left.**
 
 - In that plan, about a third of the estimates of case300, two of those six among them, and most live runs withhold 74% of the values:
-  nearly all branches get relaxed.
+  nearly all branches get relaxed. In seed 1 the solve converges, two branches that rest on their losses are relaxed, and the next two rounds relax 390 and then 410 of 411.
+  The reference's voltage sigmas reach 0.06 per unit there. A fix would bound the two branches' losses instead of freeing them.
 - In 2 of 60 live runs of 24 versions, one version has an error over 6 sigma: 6.1 in a converged area beside an unconverged one, and 8.1 after
   a relaxation. Before the last two fixes, 17 runs had one, of up to 47 sigma.
 - The same plan withholds over 90% of the determined values of case145, and an inconsistent area still withdraws whole. Not attempted.

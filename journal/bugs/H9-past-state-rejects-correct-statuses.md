@@ -40,9 +40,18 @@ The case failed again, live too. In process, 1 of 300 random scan phases showed 
 discarded but is not listed (`explanations/newer_readings.py`). Of 60 scan phases, 2 list a correct sensor, where 15 did.
 Their versions have 63 false values in all, for 56; other changes of the estimator lay between the two runs.
 
-Those two blamed a whole gateway, which during a change is now listed only if no rival within a cost of 4 spares it. The brief false values remain.
+Those two blamed a whole gateway, which during a change is now listed only if no rival within a cost of 4 spares it. The false values are [below](#false-values).
 
 **Test.** `tests/estimation/test_staggered_scans.py`.
 
 **Cost.** With 10 s scans, a bias of 30 sigma is listed after 2.0 s on average instead of 0.6 s, and after at most 4.9 s instead of 4.2 s (16 scan phases).
 In two of them it left the list again for a time. A search does up to four more solves.
+
+## False values
+
+Later changes had removed them from those 60 scan phases. Of 192 more, with other buses and steps, two had a flow 12 MW off for up to 2 s.
+
+**Cause.** The flow into a bus without injection had been scanned after the step, and the flow out of it before. That fits as a load that the model lacks, and the estimate kept the old scans behind it.
+
+**Fix.** If a suspected load lies beside a step of at least half its size, one more solve omits it, and lets the older scans move by as much. If that fits, the sigmas cover it
+(`measure_displaced_load_variances`). The flow's sigma grows from 1.4 to 4.1 MW. It takes up to two solves for each suspected load, and none without a step and a slow scan nearby.
