@@ -19,7 +19,7 @@ oscillation, some such reports are always in transit. The lines are [E9](E9-erro
 It was undone, because it made what-ifs wrong ([X71 and X72](X71-X72-fluctuating-injections.md)).
 
 **Left.** The oscillation. The table's one sample is a version just after a swing, before any report of it. Over all 62 versions of seeds 100, 103 and 104,
-99.5, 98.9 and 98.6% of the values are within three sigma, and in the worst version 87%. Angles miss most often (5%). No sigma for one version can cover a swing that nothing has reported yet,
+99.5, 98.9 and 98.6% of the values are within three sigma, and in some versions only 87%. Angles miss most often (5%). No sigma for one version can cover a swing that nothing has reported yet,
 so a fix must widen all of them. The wide sigmas near a rejected sensor are the
 [protection levels](../protection-levels.md), without which 18 of 260 instances had a lasting false value, for 3.
 
