@@ -179,7 +179,20 @@ async def test_a_person_cannot_call_what_is_for_the_partner(pair, route):
             await client.request(route.method, route.path)
 
 
+async def raise_alarm(field, client):
+    """Stop one gateway until `client` lists an alarm, which stays listed until it is acknowledged."""
+
+    async def has_alarms():
+        return bool((await client.list_alarms()).alarms)
+
+    gateway_id, gateway = field.clients.popitem()
+    await gateway.close()
+    await wait_until(has_alarms)
+    await field.start_gateway(gateway_id)
+
+
 async def test_a_lost_centre_is_left_and_catches_up_on_its_return(system, pair, field, north, south, tmp_path):
+    await raise_alarm(field, north)
     start_us, changes = get_system_time_us(), []
     async with (
         pair.create_client(on_centre_change=lambda *names: changes.append(names)) as client,
@@ -187,6 +200,7 @@ async def test_a_lost_centre_is_left_and_catches_up_on_its_return(system, pair, 
     ):
         first = await anext(updates)
         alarms = (await client.list_alarms()).alarms
+        assert alarms
         assert (first.centre, first.is_centre_change) == ("north", False)
         pair.kill_centre("north")
         while (update := await anext(updates)).centre == "north":
