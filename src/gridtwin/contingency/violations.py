@@ -25,6 +25,9 @@ from gridtwin.protocol import what_if as wire
 WORSENING_FRACTION = 0.005
 VOLTAGE_RESOLUTION_PU = 1e-6
 """A setpoint that equals a limit does not violate it by a rounding error."""
+VOLTAGE_MARGIN_PU = 5e-4
+"""Above the largest measured difference between N-1's voltages and a full Newton solution's. See
+journal/contingencies.md."""
 LABEL_NAMES: dict[int, Any] = {label.value: label.name.lower() for label in Label}
 
 
@@ -41,14 +44,17 @@ class Thresholds:
 
 
 def compute_thresholds(base: BaseCase) -> Thresholds:
+    """A voltage that moves by over VOLTAGE_MARGIN_PU, to within as much of a limit, may be beyond it, and so counts."""
     buses, voltage_pu = base.case.grid.buses, base.solution.magnitude_pu
     loading_percent, growth = compute_loadings(base, base.solution, base.flow_mva), 1 + WORSENING_FRACTION
     low_pu = np.nan_to_num(buses.min_voltage_pu, nan=0.0) - VOLTAGE_RESOLUTION_PU
     high_pu = np.nan_to_num(buses.max_voltage_pu, nan=np.inf, posinf=np.inf) + VOLTAGE_RESOLUTION_PU
+    near_low_pu = np.fmax(low_pu, np.minimum(low_pu + VOLTAGE_MARGIN_PU, voltage_pu - VOLTAGE_MARGIN_PU))
+    near_high_pu = np.fmin(high_pu, np.maximum(high_pu - VOLTAGE_MARGIN_PU, voltage_pu + VOLTAGE_MARGIN_PU))
     return Thresholds(
         np.where(loading_percent > 100, growth * loading_percent, 100.0),
-        np.where(voltage_pu < low_pu, (1 - WORSENING_FRACTION) * voltage_pu, low_pu),
-        np.where(voltage_pu > high_pu, growth * voltage_pu, high_pu),
+        np.where(voltage_pu < low_pu, (1 - WORSENING_FRACTION) * voltage_pu, near_low_pu),
+        np.where(voltage_pu > high_pu, growth * voltage_pu, near_high_pu),
         low_pu,
         high_pu,
     )

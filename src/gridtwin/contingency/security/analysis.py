@@ -132,6 +132,8 @@ class SecurityAnalysis:
             name, limits, base_values, is_element_assumed = self._elements[kind]
             limit, is_assumed = float(limits[index]), is_assumed or bool(is_element_assumed[index])
             excess = 100 * (1 - value / limit if kind == UNDER_VOLTAGE else value / limit - 1)
+            # A voltage within VOLTAGE_MARGIN_PU of its limit ranks last of those beyond a limit.
+            excess = excess if kind == OVERLOAD else max(excess, math.ulp(0))
             numbers = round(value, 4), round(limit, 4), round(float(base_values[index]), 4)
             element_ids = (
                 [int(self._outage_ids[index])] if kind == OVERLOAD else self.base.case.nodes.list_busbar_ids(index)
