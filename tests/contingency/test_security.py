@@ -293,3 +293,17 @@ def test_the_command_uses_the_estimate_from_readings(tmp_path):
     assert row["lost_generation_mw"] == pytest.approx(expected_mw, abs=0.1)
     assert expected_mw < 130
     assert report["as_of"].startswith("2026-01-08T12:00:00")
+
+
+@pytest.mark.parametrize(("distance_pu", "is_listed"), [(-1e-5, True), (4e-4, True), (7e-4, False)])
+def test_a_voltage_within_the_accuracy_of_its_limit_is_a_violation(distance_pu, is_listed):
+    """On case9241pegase, three voltages that a full Newton solution has 1e-5 pu below their limit were missed."""
+    grid, outages = load_case("case14"), [OutageId("branch", 17)]
+    grid = replace(grid, buses=replace(grid.buses, min_voltage_pu=np.zeros(14), max_voltage_pu=np.full(14, 2.0)))
+    prepared = prepare_model(grid, outages)
+    lowest_pu = analyze_all(prepared).contingencies[0].min_voltage_pu
+    assert np.nanmin(prepared.analysis.base.solution.magnitude_pu) > lowest_pu + 0.005
+    grid.buses.min_voltage_pu[:] = lowest_pu - distance_pu
+    (row,) = analyze_all(prepare_model(grid, outages)).contingencies
+    assert (row.outcome, row.finding) == (("violation", "limit") if is_listed else ("secure", None))
+    assert [item.kind for item in row.violations] == ["under_voltage"] * is_listed
