@@ -13,9 +13,11 @@ from collections import OrderedDict
 from collections.abc import Iterable, Mapping
 from functools import cached_property
 from typing import NamedTuple
+from weakref import WeakValueDictionary
 
 import numpy as np
 from scipy.sparse import csr_array
+from xxhash import xxh3_128_digest
 
 from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array, RecordArray
 from gridtwin.estimation import parameters
@@ -26,11 +28,15 @@ from gridtwin.estimation.solver.patterns import Pattern, create_pattern
 from gridtwin.model.generation import sum_scheduled_generation
 from gridtwin.model.grid import BranchKind
 from gridtwin.model.sensors import SensorKind
+from gridtwin.model.settings import expand_positions
 from gridtwin.model.system import System
+from gridtwin.model.tables import compute_group_starts
 
 MAX_CACHED_BUS_COUNT = 16_000
 """A region takes about 2.5 kB for each bus."""
 MAX_HOP_COUNT = 99
+_pattern_owners: "WeakValueDictionary[tuple[int, bytes, bytes], Region]" = WeakValueDictionary()
+"""After a change of the model or of its reduction, most regions have the pattern of one that still exists."""
 
 
 class RegionLayout(NamedTuple):
@@ -102,9 +108,9 @@ class Region:
         self.bus_count = bus_count = len(buses)
         local_bus = np.full(len(grid.buses), -1, np.int32)
         local_bus[buses] = np.arange(bus_count)
-        is_inside = local_bus[builder.end_bus] >= 0
-        branches = np.flatnonzero(is_inside[:, 0] & is_inside[:, 1])
-        outgoing = np.flatnonzero((is_inside & ~is_inside[:, ::-1]).ravel())
+        inside = np.sort(builder.list_ends(buses))
+        is_paired = local_bus[builder.end_bus.ravel()[inside ^ 1]] >= 0
+        branches, outgoing = inside[is_paired][::2] // 2, inside[~is_paired]
         ends = np.concatenate([(2 * branches[:, None] + np.arange(2)).ravel(), outgoing])
         end_bus = local_bus[builder.end_bus.ravel()[ends]]
         self.buses, self.ends = buses, ends
@@ -190,7 +196,9 @@ class Region:
         ]
         entry_slot = np.concatenate([slots for slots, _ in blocks]).astype(np.int32)
         entry_start = np.concatenate([[0], *(counts for _, counts in blocks)]).cumsum().astype(np.int32)
-        return create_pattern(entry_start, entry_slot, bus_count + self.end_count)
+        key = bus_count + self.end_count, xxh3_128_digest(entry_start.data), xxh3_128_digest(entry_slot.data)
+        twin, _pattern_owners[key] = _pattern_owners.get(key), self
+        return getattr(twin, "pattern", None) or create_pattern(entry_start, entry_slot, key[0])
 
     @cached_property
     def hop_counts(self) -> ByteArray:
@@ -263,6 +271,16 @@ class RegionBuilder:
         return csr_array((np.ones(len(pairs)), (pairs[:, 0], pairs[:, 1])), shape=(bus_count, bus_count))
 
     @cached_property
+    def _incident_ends(self) -> tuple[IndexArray, Int64Array]:
+        end_bus = self.end_bus.ravel()
+        return compute_group_starts(end_bus, len(self.bus_area)), np.argsort(end_bus, kind="stable")
+
+    def list_ends(self, buses: Int64Array) -> Int64Array:
+        """Return the branch ends at `buses`."""
+        starts, ends = self._incident_ends
+        return ends[expand_positions(starts[buses], starts[buses + 1] - 1)[1]]
+
+    @cached_property
     def _is_masking(self) -> BoolArray:
         kinds, elements = self.system.quantities.kind, self.system.quantities.element_index
         is_free = ~self.system.grid.buses.is_zero_injection
@@ -279,12 +297,12 @@ class RegionBuilder:
     def _get_buses(self, area: int, extent: int) -> Int64Array:
         """Return the area's buses, and then its nearest other buses, all adjacent ones included."""
         if (area, extent) not in self._buses:
-            graph, halo_count = self.graph, parameters.HALO_BUS_COUNTS[extent]
+            halo_count = parameters.HALO_BUS_COUNTS[extent]
             buses = frontier = np.arange(*self.system.partition.bus_start[area : area + 2])
             limit = len(buses) + halo_count
             while len(frontier) and len(buses) < limit:
                 is_first_hop = frontier is buses
-                frontier = np.setdiff1d(graph[frontier].indices, buses)
+                frontier = np.setdiff1d(self.end_bus.ravel()[self.list_ends(frontier) ^ 1], buses)
                 buses = np.concatenate([buses, frontier if is_first_hop else frontier[: limit - len(buses)]])
             self._buses[area, extent] = buses
         return self._buses[area, extent]
