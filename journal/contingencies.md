@@ -50,10 +50,10 @@ Ours are all outages, with the base case and the rows.
 | | Outages | Overloads found | Voltage violations found | Largest difference of a loading, points | Of a voltage, pu |
 |---|---|---|---|---|---|
 | ACTIVSg2000 | 3,638 | 4 of 4 | 3 of 3 | 0.24 | 0.0004 |
-| case9241pegase | 17,494 | 753 of 753 | 5,259 of 5,262 | 0.06 | 0.0002 |
+| case9241pegase | 17,494 | 753 of 753 | 5,262 of 5,262 | 0.06 | 0.0002 |
 | ACTIVSg10k | 14,643 | 10 of 10 | 305 of 305 | 0.20 | 0.0003 |
 
-The three that are missed are at 0.89999 pu. The violations of pegase's base case are not counted. Both programs find no solution for 19 outages of pegase and 6 of ACTIVSg10k.
+Three of pegase's, at 0.89999 pu, are found only with [the margin](#voltages-at-a-limit). The violations of pegase's base case are not counted. Both programs find no solution for 19 outages of pegase and 6 of ACTIVSg10k.
 For 6 more of ACTIVSg10k only the reference finds none; ours meet the true mismatch within the limits, and four of them are violations.
 
 What the comparison found, which the comparison of our two solvers had not:
@@ -67,6 +67,26 @@ The finer tolerances for reactive limits cost time on ACTIVSg10k, where 1,350 un
 320 slots and vectorized products of paths brought it to the figure above.
 
 On small grids the loadings differ more, by up to 1.3 points on case39 and 1.0 on ACTIVSg500. The probable cause is the change in losses: the reference shares it within the units' limits, and ours among those that regulate.
+
+## Voltages at a limit
+
+The reference has three voltages of pegase 7e-6 to 1.2e-5 pu below their limit, where ours were on the other side. No two programs agree that closely: they stop at
+other mismatches, and treat the last Mvar of a reactive limit and the change in losses differently. So "every violation" needs a margin, as the loadings have with 101%.
+
+| Option | Result |
+|---|---|
+| Exempt marginal cases from the comparison | The product would still read `secure` on the wrong side of its own error |
+| Solve marginal outages again to a finer tolerance | It removes the mismatch, but not the differences of the rules, which reach 4e-4 pu |
+| List every voltage within 5e-4 pu of its limit | A unit whose setpoint is its limit would make every outage a violation |
+| The same, if the outage has moved it by over 5e-4 pu (chosen) | It finds the three. A base voltage within 1e-3 pu of its limit has less of a margin. |
+
+| Voltage violations | Without the margin | With it | Outages with another `finding`; another `outcome` |
+|---|---|---|---|
+| ACTIVSg2000 | 3 | 4 | 1; 1 |
+| case9241pegase | 5,401 | 5,520 | 34; 0 |
+| ACTIVSg10k | 321 | 326 | 0; 0 |
+
+The reference was run again only for the 96 outages whose lists changed; the margin removes no row. Alarms have their own deadband, and do not change.
 
 ## Decisions about the answer
 
@@ -91,7 +111,7 @@ The solver is a child process. A thread at idle priority would hold the GIL whil
 
 From files, the 53,904 outages of the 38,000-bus grid took 151 CPU seconds, and 54 s with four processes on such cores.
 
-At first the child kept two prepared runs, so that a requested one could alternate with the continuous one. On the node-breaker grid of 368,000 buses it then held 1.8 GiB. It now keeps one, in 1.0 GiB, and a requested run interrupts the other.
+At first the child kept two prepared runs, so that a requested one could alternate with the continuous one. On the node-breaker grid of 368,000 buses it then held 1.8 GiB. It now keeps one, in 1.0 GiB (0.7 [on merged buses](substation-cost.md#studies-on-merged-buses)), and a requested run interrupts the other.
 
 The effect of the default budget on the storm's freshness and on what-ifs has not been measured in alternating runs.
 

@@ -84,10 +84,20 @@ A step with several trips needs more iterations, so little is saved, and one cas
 | Starting the variants beside the main cascade | Their inputs depend on every bus that the cascade reaches |
 
 On the node-breaker grid of 368,000 buses, labelling the couplers' loops with NumPy took 3.9 of a job's 21 s on a loaded machine. It is now a kernel, and no longer appears in the profile.
-Such a job of three steps still takes 6.8 CPU seconds, 2 of them for factorizing the couplers' Laplacians.
+Such jobs now run [on merged buses](substation-cost.md#studies-on-merged-buses).
+
+## Around the cascade
+
+| Change | Effect at 38,000 buses |
+|---|---|
+| Decoded keyframes are kept, and a version is decoded into one set of tables, outside the event loop | A job reads two versions, its own and the head for its warnings; each took 0.14 s, half of it for the keyframes |
+| Couplers without a loop get their flows from a spanning forest, instead of a factorized Laplacian | From 3.5% to 0.5% of a job |
+| Statuses of ends are derived only where a reason can change them; islands by union-find; the hash by blocks | A few percent of a short job |
+
+**A tolerance of 0.1 MW instead of 0.01 was rejected.** On seven jobs of 16 to 162 steps it saved 18 to 25% of the substitutions but at most 19% of the time, and one cascade took another number of steps.
+The longest took 6.3 s instead of 6.6 on a busy machine, so it would not reach the target either.
 
 ## What remains
 
 - A step takes 35 ms on a loaded machine, in 1.7 power flows with 7 mismatches and 6 substitutions. No pass has over 15%.
 - Restart a collapse from the base voltages only near its pocket. The restart of the whole island puts a mismatch on 15,000 nodes, twice for each collapse.
-- On node-breaker models, compute the flows of unrated switches only for the last step.
