@@ -76,6 +76,12 @@ def import_model(
     frequency_hz: FrequencyOption = None,
 ) -> None:
     """Validate and partition a model with its sensors, and write a system directory for a cluster."""
+    from gridtwin.model.powsybl_tables.process import prefetch_tables
+
+    if frequency_hz is None:  # An invalid one is refused at once, and the exit would wait for the child.
+        prefetch_tables(model)
+    if sensors is not None:
+        import gridtwin.model.importers.telemetry_csv  # noqa: F401  # Now, instead of after the child has ended.
     from gridtwin.model.importers.system import import_system
     from gridtwin.model.storage import save_system
     from gridtwin.rollout.guard import refuse_cluster_directory

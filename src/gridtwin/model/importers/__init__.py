@@ -17,9 +17,9 @@ from gridtwin.model.importers.matpower import parse_matpower
 from gridtwin.model.importers.measurements import Model
 from gridtwin.model.importers.pandapower import parse_pandapower
 from gridtwin.model.importers.power_grid_model import parse_power_grid_model
-from gridtwin.model.importers.powsybl.conversion import SUFFIXES as POWSYBL_SUFFIXES
 from gridtwin.model.importers.powsybl.conversion import read_powsybl
 from gridtwin.model.importers.switches import mark_switches
+from gridtwin.model.powsybl_tables.process import is_powsybl_file
 from gridtwin.model.sensors import Readings, Sensors
 from gridtwin.model.settings import TAP_PARAMETERS
 from gridtwin.model.storage import MANIFEST_NAME, load_system
@@ -47,7 +47,7 @@ def read_model(path: Path, frequency_hz: float | None = None) -> Model:
     if path.is_dir() or path.name == MANIFEST_NAME:
         system = load_system(path if path.is_dir() else path.parent)
         return Model(system.grid, system.sensors)
-    content = None if path.suffix.lower() in POWSYBL_SUFFIXES and path.is_file() else read_file(path)
+    content = None if is_powsybl_file(path) else read_file(path)
     try:
         # Validation reports the non-finite values that extreme inputs produce.
         with np.errstate(all="ignore"):

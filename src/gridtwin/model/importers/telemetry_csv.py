@@ -111,7 +111,8 @@ def _find_elements(table: CsvTable, grid: Grid, element_types: ByteArray) -> tup
         (ElementType.GENERATOR, generators.id, (generators.source_id,)),
     ):
         is_selected = element_types == element_type
-        element_index[is_selected], is_found[is_selected] = find_rows(ids.astype(np.float64), element_id[is_selected])
+        if len(rows := np.flatnonzero(is_selected & ~np.isnan(element_id))):
+            element_index[rows], is_found[rows] = find_rows(ids.astype(np.float64), element_id[rows])
         for index, column in enumerate(texts):
             # A number that is no ID may be a row number of another model, so it is never taken for a name.
             if (is_open := is_selected & ~is_found & (np.isnan(element_id) | (index == 0))).any():

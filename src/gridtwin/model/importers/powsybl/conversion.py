@@ -1,8 +1,5 @@
 """Conversion of a PSS/E RAW, CGMES or XIIDM file to a `Model`."""
 
-import importlib
-import tempfile
-import threading
 from dataclasses import replace
 from pathlib import Path
 
@@ -18,19 +15,14 @@ from gridtwin.model.importers.powsybl.injections import add_injections
 from gridtwin.model.importers.powsybl.measurements import convert_measurements
 from gridtwin.model.importers.powsybl.nodes import Nodes, get_names
 from gridtwin.model.layout import compute_layout
-from gridtwin.model.powsybl_tables.process import Tables, load_tables, run_child
+from gridtwin.model.powsybl_tables.process import Tables, read_tables
 from gridtwin.model.tables import encode_names, find_rows, select_rows
 
-SUFFIXES = (".raw", ".rawx", ".zip", ".xiidm", ".iidm", ".xml")
 KM_PER_DEGREE = 111.2
 
 
 def read_powsybl(path: Path) -> Model:
-    with tempfile.TemporaryDirectory(prefix="gridtwin-") as directory:
-        # A point list needs pyarrow next, and this process only waits.
-        threading.Thread(target=importlib.import_module, args=["pyarrow.compute"]).start()
-        run_child("gridtwin.model.powsybl_tables.extraction", path.absolute(), Path(directory, "tables.npz"))
-        return convert_tables(load_tables(Path(directory, "tables.npz")))
+    return convert_tables(read_tables(path))
 
 
 def convert_tables(tables: Tables) -> Model:

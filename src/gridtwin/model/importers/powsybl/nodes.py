@@ -70,7 +70,9 @@ class Nodes:
             self.add_buses(configured["id"], get_names(configured), self.find_levels(configured["voltage_level_id"]))
 
     def find_levels(self, ids: TextArray) -> IndexArray:
-        return np.fromiter(map(self._level_rows.__getitem__, ids.tolist()), np.int32, len(ids))
+        is_first = np.ones(len(ids), np.bool_)
+        is_first[1:] = ids[1:] != ids[:-1]  # The elements of one level are mostly adjacent.
+        return np.fromiter(map(self._level_rows.__getitem__, ids[is_first].tolist()), np.int32)[is_first.cumsum() - 1]
 
     def _get_keys(self, name: str, side: str) -> Int64Array:
         table = self._tables[name]
