@@ -72,7 +72,8 @@ class Nodes:
     def find_levels(self, ids: TextArray) -> IndexArray:
         is_first = np.ones(len(ids), np.bool_)
         is_first[1:] = ids[1:] != ids[:-1]  # The elements of one level are mostly adjacent.
-        return np.fromiter(map(self._level_rows.__getitem__, ids[is_first].tolist()), np.int32)[is_first.cumsum() - 1]
+        levels: IndexArray = np.fromiter(map(self._level_rows.__getitem__, ids[is_first].tolist()), np.int32)
+        return np.asarray(levels.take(is_first.cumsum() - 1))
 
     def _get_keys(self, name: str, side: str) -> Int64Array:
         table = self._tables[name]
