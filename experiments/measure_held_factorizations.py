@@ -26,7 +26,7 @@ def compute_merge_share(solver, is_changed):
     """Return the share of the tree's multiplications that lies on the paths from the changed areas to the root."""
     changed, costs = list(is_changed), []
     for node, (left, right) in solver._children.items():
-        count, size = solver._fronts[node].panel.shape
+        count, size = solver._fronts[node].eliminated_count, 2 * len(solver._front_variables[node])
         changed.append(changed[left] or changed[right])
         costs.append(count * (size**2 - size * count + count**2 / 3))
     return np.dot(costs, changed[len(is_changed) :]) / sum(costs)

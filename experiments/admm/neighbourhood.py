@@ -14,9 +14,8 @@ from numpy.typing import NDArray
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray
 from gridtwin.errors import InvalidInputError
 from gridtwin.estimation.boundary.blocks import BoundaryBlock
-from gridtwin.estimation.boundary.fronts import Front, eliminate_front, solve_front
+from gridtwin.estimation.boundary.fronts import MAX_FRONT_SIZE, Front, Workspace, eliminate_front, solve_front
 from gridtwin.estimation.network.layout import SIDE_COUNT
-from gridtwin.estimation.solver.blas import MAX_DIMENSION
 
 _NO_INDICES = np.zeros(0, np.int32)
 
@@ -38,11 +37,6 @@ def unpack_matrix(information: FloatArray, size: int) -> FloatArray:
     return matrix
 
 
-def _create_front(seed: int, left: IndexArray, right: IndexArray, eliminated_count: int, size: int) -> Front:
-    sides = np.zeros((SIDE_COUNT, size)), np.zeros((SIDE_COUNT, eliminated_count))
-    return Front(seed, left, right, np.zeros((eliminated_count, size)), np.zeros(eliminated_count, np.bool_), *sides)
-
-
 class Neighbourhood:
     """The boundary unknowns of an area and its neighbours. The area's own come last."""
 
@@ -52,9 +46,9 @@ class Neighbourhood:
         sorter = np.argsort(ordered)
         self._unknowns = [get_unknowns(sorter[np.searchsorted(ordered, v, sorter=sorter)]) for v in neighbour_variables]
         self._size, self._outer_size, self._seed = 2 * len(ordered), 2 * len(outer), 7919 * (area + 1)
-        if self._size > MAX_DIMENSION:
+        if self._size > MAX_FRONT_SIZE:
             raise InvalidInputError(
-                f"area={area} and its neighbours have {self._size} boundary unknowns; expected at most {MAX_DIMENSION}"
+                f"area={area} and its neighbours have {self._size} boundary unknowns; expected at most {MAX_FRONT_SIZE}"
             )
 
     def solve_block(
@@ -69,11 +63,11 @@ class Neighbourhood:
             scale = max(scale, information[-1])
         outside = np.concatenate([sides.ravel(), matrix[_get_upper_mask(size)], [scale]])
 
-        positions, workspace = np.arange(size, dtype=np.int32), np.empty(2 * size * size)
-        front = _create_front(self._seed, positions[self._outer_size :], positions, self._outer_size, size)
+        positions, workspace = np.arange(size, dtype=np.int32), Workspace(size)
+        front = Front(self._seed, positions[self._outer_size :], positions, self._outer_size, size)
         condensed = np.zeros_like(block.information)
         eliminate_front(front, block.information, outside, threshold, workspace, condensed)
-        front = _create_front(self._seed + size, positions[:own_size], _NO_INDICES, own_size, own_size)
+        front = Front(self._seed + size, positions[:own_size], _NO_INDICES, own_size, own_size)
         empty = BoundaryBlock(_NO_INDICES)
         eliminate_front(front, condensed, empty.information, threshold, workspace, empty.information)
         solve_front(front, empty.result, (True, True, False), workspace, block.result, empty.result)

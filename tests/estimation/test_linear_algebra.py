@@ -4,10 +4,11 @@ import numpy as np
 import pytest
 
 from gridtwin.estimation.boundary.blocks import BoundaryBlock
-from gridtwin.estimation.boundary.fronts import Front, eliminate_front, solve_front
+from gridtwin.estimation.boundary.fronts import Front, Workspace, eliminate_front, solve_front
 from gridtwin.estimation.estimator import Estimator
 from gridtwin.estimation.network.layout import SIDE_COUNT
 from gridtwin.estimation.solver.sparse import multiply_covariance
+from gridtwin.structs import get_fields
 from tests.estimation.support import create_case, create_system
 
 
@@ -31,7 +32,7 @@ def unpack_matrix(packed, size):
     return matrix + np.triu(matrix, 1).T
 
 
-@pytest.mark.parametrize("retained_count", [0, 10])
+@pytest.mark.parametrize("retained_count", [0, 2, 4, 6, 8, 10, 44])
 @pytest.mark.parametrize(
     ("count", "dependent"), [(0, []), (2, []), (4, [3]), (14, [0, 5, 13]), (70, []), (72, [33, 64])]
 )
@@ -45,12 +46,13 @@ def test_a_front_gives_its_children_the_solution_and_covariance_of_a_dense_solve
     rows[: size // 2, ~np.isin(np.arange(size), positions[1])] = rows[: size // 2 * bool(dependent)] = 0
     left = create_block(rows[size // 2 :], readings[size // 2 :])
     right = create_block(rows[: size // 2, positions[1]], readings[: size // 2])
-    sides = np.zeros((SIDE_COUNT, size)), np.zeros((SIDE_COUNT, count))
-    front = Front(1, *positions, np.zeros((count, size)), np.zeros(count, np.bool_), *sides)
-    parent, workspace = BoundaryBlock(np.arange(retained_count // 2)), np.full(2 * size * size, np.nan)
+    front, workspace = Front(1, *positions, count, size), Workspace(size)
+    parent = BoundaryBlock(np.arange(retained_count // 2))
+    for array in get_fields(workspace).values():
+        array[:] = np.nan
 
     eliminate_front(front, left.information, right.information, 1e-6, workspace, parent.information)
-    assert np.flatnonzero(front.is_fixed).tolist() == dependent
+    assert np.flatnonzero(front.inverses[:count] == 0).tolist() == dependent
     covariance = np.linalg.inv(unpack_matrix(parent.information[parent.side_length : -1], retained_count))
     right_hand_sides = parent.information[: parent.side_length].reshape(SIDE_COUNT, -1)
     parent.result[:] = np.concatenate(

@@ -1,284 +1,391 @@
-"""Dense elimination at one node of the merge tree: of its front, the leading unknowns are eliminated."""
+"""Dense elimination at one node of the merge tree: of its front, the leading unknowns are eliminated.
+
+The columns of a front are the eliminated unknowns, padding up to a multiple of TILE_SIZE, the retained unknowns and the
+right-hand sides. With the Cholesky factor R of the eliminated part, the panel is [R P y]. See journal/tiled-fronts.md.
+"""
 
 import math
-from typing import NamedTuple
+from typing import Final
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, FloatArray, IndexArray
-from gridtwin.estimation.compilation import (
-    compile_allocating,
-    compile_helper,
-    compile_inline,
-    make_unsigned,
-    widen_integer,
-)
+from gridtwin.arrays import FloatArray, IndexArray
+from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline, widen_integer
 from gridtwin.estimation.network.layout import PROBE_COUNT, SIDE_COUNT
 from gridtwin.estimation.parameters import COVARIANCE_TOLERANCE, DIFFERENCE_TOLERANCE, ROUNDING_RATIO
-from gridtwin.estimation.solver import blas
-from gridtwin.estimation.solver.blas import LEFT, NORMAL, TRANSPOSED, Matrix
-from gridtwin.estimation.solver.lanes import load_half, store_half
+from gridtwin.estimation.solver.lanes import broadcast_value, load_half, load_lanes, store_half, store_lanes
 from gridtwin.estimation.solver.sparse import compute_probe
+from gridtwin.estimation.solver.tiles import (
+    TILE_SIZE,
+    allocate_aligned,
+    create_zero_tile,
+    load_tile,
+    negate_tile,
+    solve_triangle,
+    store_tile,
+    subtract_product,
+    subtract_transposed_product,
+    transpose_tile,
+)
+from gridtwin.structs import Struct, define_struct
 
-BLOCK_SIZE = 4
-"""Rows that one loop solves together. OpenBLAS's own triangular solve reaches a sixth of its products' speed."""
-CORNER_BLOCK_SIZE = 32
+MAX_FRONT_SIZE = (1 << 15) - 1
 UNIT_ROUNDOFF = 2.0**-53
 
 
-class Front(NamedTuple):
-    seed: int
-    left_positions: IndexArray
-    """The front position of each unknown of the left child; increasing."""
-    right_positions: IndexArray
+def _compute_stride(size: int) -> int:
+    """Return a row's length: an odd number of cache lines, so that a column uses all sets of the cache."""
+    return TILE_SIZE * (-(-(size + SIDE_COUNT) // TILE_SIZE) | 1)
+
+
+@define_struct
+class Workspace(Struct):
+    """Scratch for fronts of up to `size` unknowns."""
+
+    sides: FloatArray
+    """Shape (unknowns, SIDE_COUNT)."""
+    strip: FloatArray
+    """TILE_SIZE rows, or as many columns."""
+    solution: FloatArray
+    """Shape (unknowns, TILE_SIZE), with a column for each side."""
+    multipliers: FloatArray
+    """[T U]' = (R^-1 [I P])', as one strip for each TILE_SIZE eliminated unknowns."""
+    covariance: FloatArray
+
+    def __init__(self, size: int) -> None:
+        stride = _compute_stride(size + TILE_SIZE)
+        self.sides, self.solution = allocate_aligned(stride, SIDE_COUNT), allocate_aligned(stride, TILE_SIZE)
+        self.strip = allocate_aligned(stride * TILE_SIZE)
+        self.multipliers, self.covariance = allocate_aligned(stride * stride), allocate_aligned(stride * stride)
+
+
+@define_struct
+class Front(Struct):
+    seed: Final[int]
+    eliminated_count: Final[int]
+    retained_start: Final[int]
+    retained_stop: Final[int]
+    stride: Final[int]
+    left_columns: IndexArray
+    right_columns: IndexArray
     panel: FloatArray
-    """Shape (eliminated_count, size): the transposed columns of the Cholesky factor."""
-    is_fixed: BoolArray
-    forward: FloatArray
-    """Shape (SIDE_COUNT, size)."""
+    inverses: FloatArray
+    """Of the diagonal of R; 0 for the padding and for an undetermined unknown, which is held fixed."""
     prescribed: FloatArray
+    """Shape (eliminated_count, SIDE_COUNT): the values of the undetermined unknowns."""
+
+    def __init__(self, seed: int, left: IndexArray, right: IndexArray, eliminated_count: int, size: int) -> None:
+        """`left` and `right` are the increasing positions of the children's unknowns among the `size` of the front."""
+        padding = -eliminated_count % TILE_SIZE
+        self.seed, self.eliminated_count, self.stride = seed, eliminated_count, _compute_stride(size + padding)
+        self.retained_start, self.retained_stop = eliminated_count + padding, size + padding
+        self.left_columns, self.right_columns = (
+            np.array(positions + padding * (positions >= eliminated_count), np.int32) for positions in (left, right)
+        )
+        self.panel, self.inverses = allocate_aligned(self.retained_start * self.stride), np.zeros(self.retained_start)
+        self.prescribed = np.zeros((eliminated_count, SIDE_COUNT))
 
 
 @compile_inline
-def _locate(array: FloatArray, row: int, column: int) -> Matrix:
-    return (widen_integer(array.ctypes.data)) + 8 * (row * array.shape[1] + column), array.shape[1]
+def _locate_row(count: int, row: int) -> int:
+    """Return the offset of a row's diagonal in the `information` or the `result` of `count` unknowns."""
+    return SIDE_COUNT * count + row * count - (row * (row - 1) >> 1)
+
+
+@compile_inline
+def _get_column(columns: IndexArray, index: int) -> int:
+    return widen_integer(columns[np.uint64(index)])
+
+
+@compile_inline
+def _copy_items(source: FloatArray, source_offset: int, target: FloatArray, target_offset: int, count: int) -> None:
+    for index in range(count):
+        target[np.uint64(target_offset + index)] = source[np.uint64(source_offset + index)]
 
 
 @compile_helper
-def _add_child(information: FloatArray, positions: IndexArray, matrix: FloatArray, forward: FloatArray) -> None:
-    count = len(positions)
-    cursor = SIDE_COUNT * count
+def _add_sides(information: FloatArray, columns: IndexArray, sides: FloatArray) -> None:
+    count = len(columns)
     for row in range(count):
         for side in range(SIDE_COUNT):
-            forward[side, positions[row]] += information[side * count + row]
-        target, source, columns = matrix[positions[row]], information[cursor : cursor + count - row], positions[row:]
-        first = row & 1  # The two unknowns of a bus have consecutive positions.
-        if first:
-            target[make_unsigned(columns[0])] += source[0]
-        for pair in range(len(source) >> 1):
-            offset = np.uint64(first + 2 * pair)
-            store_half(target, columns[offset], load_half(target, columns[offset]) + load_half(source, offset))
-        cursor += count - row
-
-
-@compile_inline
-def _copy_vector(source: FloatArray, target: FloatArray) -> None:
-    for index in range(len(source)):
-        target[index] = source[index]
-
-
-@compile_inline
-def _scale_vector(factor: float, target: FloatArray) -> None:
-    for index in range(len(target)):
-        target[index] *= factor
-
-
-@compile_inline
-def _subtract_multiple(source: FloatArray, factor: float, target: FloatArray) -> None:
-    for index in range(len(source)):
-        target[index] -= factor * source[index]
-
-
-@compile_inline
-def _substitute_rows(rows: tuple[FloatArray, ...], inverses: tuple[float, ...], factors: tuple[float, ...]) -> None:
-    """Solve a triangular system of four `rows` in place. `factors` are its entries left of the diagonal, by row."""
-    (first, second, third, fourth), (f10, f20, f21, f30, f31, f32) = rows, factors
-    for column in range(len(first)):
-        x0 = first[column] * inverses[0]
-        x1 = (second[column] - f10 * x0) * inverses[1]
-        x2 = (third[column] - f20 * x0 - f21 * x1) * inverses[2]
-        x3 = (fourth[column] - f30 * x0 - f31 * x1 - f32 * x2) * inverses[3]
-        first[column], second[column], third[column], fourth[column] = x0, x1, x2, x3
-
-
-@compile_inline
-def _get_update_span(row_count: int) -> int:
-    """Return how many of the first `row_count` rows now update as many further ones, as in a recursive bisection."""
-    return row_count & -row_count
+            sides[np.uint64(columns[row]), side] += information[np.uint64(side * count + row)]
 
 
 @compile_helper
-def _fix_unknown(front: Front, matrix: FloatArray, row: int, scale: float) -> None:
-    """Give an undetermined unknown its probe values, and remove it from the front."""
-    panel = front.panel
-    for side in range(1, 1 + PROBE_COUNT):
-        probe = front.prescribed[side, row] = compute_probe(panel[row, row], scale, front.seed + row, side)
-        for other in range(len(matrix)):
-            front.forward[side, other] -= probe * matrix[min(row, other), max(row, other)]
-    for earlier in range(row):
-        panel[earlier, row] = 0.0
-    panel[row, row:].fill(0.0)
-    panel[row, row] = 1.0
+def _add_rows(
+    information: FloatArray, columns: IndexArray, row: int, rows: tuple[int, int], target: FloatArray, stride: int
+) -> int:
+    """Add a child's rows from `row` on to `target`, which holds the front's range `rows`. Return its next row."""
+    count = len(columns)
+    while row < count and _get_column(columns, row) < rows[1]:
+        line, source = (_get_column(columns, row) - rows[0]) * stride, _locate_row(count, row) - row
+        if row & 1:  # The two unknowns of a bus have consecutive columns.
+            target[np.uint64(line + _get_column(columns, row))] += information[np.uint64(source + row)]
+        for pair in range((row + 1) >> 1, count >> 1):
+            offset = line + _get_column(columns, 2 * pair)
+            store_half(target, offset, load_half(target, offset) + load_half(information, source + 2 * pair))
+        row += 1
+    return row
 
 
 @compile_helper
-def _factorize_panel(front: Front, matrix: FloatArray, scale: float, threshold: float) -> None:
-    """Write the leading rows of the Cholesky factor of `matrix` to the panel. LAPACK cannot skip a pivot."""
-    panel = front.panel
-    count, size = panel.shape
+def _subtract_probes(
+    information: FloatArray, columns: IndexArray, fixed: int, prescribed: FloatArray, sides: FloatArray
+) -> None:
+    """Move a child's products with the values of the undetermined unknown `fixed` to the right-hand `sides`."""
+    count = len(columns)
     for row in range(count):
-        _copy_vector(matrix[row, row:], panel[row, row:])
-    for first in range(0, count, BLOCK_SIZE):
-        stop = min(first + BLOCK_SIZE, count)
-        width = stop if stop - first == BLOCK_SIZE else size
-        for row in range(first, stop):
-            line = panel[row, row:width]
-            for earlier in range(first, row):
-                _subtract_multiple(panel[earlier, row:width], panel[earlier, row], line)
-            front.is_fixed[row] = not line[0] > threshold
-            if front.is_fixed[row]:
-                _fix_unknown(front, matrix, row, scale)
-            else:
-                _scale_vector(1 / math.sqrt(line[0]), line)
-        if width < size:
-            block = panel[first:stop, first:stop]
-            rows = panel[first, stop:], panel[first + 1, stop:], panel[first + 2, stop:], panel[first + 3, stop:]
-            inverses = 1 / block[0, 0], 1 / block[1, 1], 1 / block[2, 2], 1 / block[3, 3]
-            _substitute_rows(
-                rows, inverses, (block[0, 1], block[0, 2], block[1, 2], block[0, 3], block[1, 3], block[2, 3])
+        for other in range(count if columns[row] == fixed else 0):
+            entry = broadcast_value(information[_locate_row(count, min(row, other)) + abs(row - other)])
+            store_lanes(
+                sides, columns[other], load_lanes(sides, columns[other]) - entry * load_lanes(prescribed, fixed)
             )
-        if stop < count:
-            span = _get_update_span(stop)
-            done, shape = _locate(panel, stop - span, stop), (size - stop, min(span, count - stop), span)
-            blas.multiply_general((NORMAL, TRANSPOSED), shape, -1, done, done, 1, _locate(panel, stop, stop))
 
 
 @compile_helper
-def _solve_multipliers(front: Front, unit: FloatArray) -> None:
-    """Set `unit` to [T U] = L11'^-1 [I L21'], without the fixed unknowns. T is upper triangular."""
-    panel = front.panel
-    count, size = panel.shape
-    for row in range(count):
-        unit[row, :count].fill(0.0)
-        unit[row, row] = 0.0 if front.is_fixed[row] else 1.0
-        _copy_vector(panel[row, count:], unit[row, count:])
-    for stop in range(count, 0, -BLOCK_SIZE):
-        first = max(stop - BLOCK_SIZE, 0)
-        if stop - first == BLOCK_SIZE:
-            block = panel[first:stop, first:stop]
-            rows = unit[first + 3, first:], unit[first + 2, first:], unit[first + 1, first:], unit[first, first:]
-            inverses = 1 / block[3, 3], 1 / block[2, 2], 1 / block[1, 1], 1 / block[0, 0]
-            _substitute_rows(
-                rows, inverses, (block[2, 3], block[1, 3], block[1, 2], block[0, 3], block[0, 2], block[0, 1])
-            )
-        else:
-            for row in range(stop - 1, -1, -1):
-                for later in range(row + 1, stop):
-                    _subtract_multiple(unit[later], panel[row, later], unit[row])
-                _scale_vector(1 / panel[row, row], unit[row])
-        if first > 0:
-            span = _get_update_span(count - first)
-            target = max(first - span, 0)
-            shape, done = (size - first, first - target, span), _locate(unit, first, first)
-            blas.multiply_general(
-                (NORMAL, NORMAL), shape, -1, done, _locate(panel, target, first), 1, _locate(unit, target, first)
-            )
+def _factorize_diagonal(front: Front, first: int, scale: float, threshold: float) -> None:
+    """Factorize the tile on the diagonal. LAPACK could not skip a pivot."""
+    panel, stride, stop = front.panel, front.stride, min(first + TILE_SIZE, front.eliminated_count)
+    for row in range(first, stop):
+        pivot = panel[np.uint64(row * stride + row)]
+        inverse = front.inverses[row] = 1 / math.sqrt(pivot) if pivot > threshold else 0.0
+        for side in range(1, 1 + PROBE_COUNT):
+            front.prescribed[row, side] = 0.0 if inverse else compute_probe(pivot, scale, front.seed + row, side)
+        for column in range(row, stop):
+            panel[np.uint64(row * stride + column)] *= inverse
+        for later in range(row + 1, stop):
+            factor = panel[np.uint64(row * stride + later)]
+            for column in range(later, stop):
+                panel[np.uint64(later * stride + column)] -= factor * panel[np.uint64(row * stride + column)]
 
 
-@compile_allocating
+@compile_helper
+def _substitute_forward(front: Front, column: int, scale: float, threshold: float) -> None:
+    """Complete TILE_SIZE columns of the panel, whose earlier columns are complete."""
+    panel, stride = front.panel, front.stride
+    for first in range(0, min(column + 1, front.retained_start), TILE_SIZE):
+        offset = first * stride + column
+        tile = load_tile(panel, offset, stride)
+        tile = subtract_transposed_product(tile, (panel, first, stride), (panel, column, stride), first)
+        if first < column:
+            tile = solve_triangle(tile, panel, first * stride + first, stride, front.inverses, first, True)
+        store_tile(panel, offset, stride, tile)
+        if first == column:
+            _factorize_diagonal(front, first, scale, threshold)
+
+
+@compile_entry
 def eliminate_front(
-    front: Front, left: FloatArray, right: FloatArray, threshold: float, workspace: FloatArray, information: FloatArray
+    front: Front, left: FloatArray, right: FloatArray, threshold: float, workspace: Workspace, information: FloatArray
 ) -> None:
     """Merge two children's `BoundaryBlock.information`, and condense it into `information`."""
-    panel, forward, prescribed, is_fixed = front.panel, front.forward, front.prescribed, front.is_fixed
-    count, size = panel.shape
-    retained = size - count
-    matrix = workspace[: size * size].reshape(size, size)
-    for row in range(size):
-        matrix[row, row:].fill(0.0)
-    forward.fill(0.0)
-    prescribed.fill(0.0)
-    _add_child(left, front.left_positions, matrix, forward)
-    _add_child(right, front.right_positions, matrix, forward)
-    scale = max(left[-1], right[-1])
+    panel, stride, count, sides, strip = (
+        front.panel,
+        front.stride,
+        front.eliminated_count,
+        workspace.sides,
+        workspace.strip,
+    )
+    start, stop, scale = front.retained_start, front.retained_stop, max(left[-1], right[-1])
     threshold = max(threshold, ROUNDING_RATIO * scale)
-
-    _factorize_panel(front, matrix, scale, threshold)
+    for row in range(stop):
+        store_lanes(sides, row, broadcast_value(0.0))
+    _add_sides(left, front.left_columns, sides)
+    _add_sides(right, front.right_columns, sides)
+    left_row = right_row = 0
+    for first in range(0, start, TILE_SIZE):
+        for column in range(first, stop + SIDE_COUNT, TILE_SIZE):
+            store_tile(panel, first * stride + column, stride, create_zero_tile())
+        left_row = _add_rows(left, front.left_columns, left_row, (0, first + TILE_SIZE), panel, stride)
+        right_row = _add_rows(right, front.right_columns, right_row, (0, first + TILE_SIZE), panel, stride)
+    for column in range(0, start, TILE_SIZE):
+        _substitute_forward(front, column, scale, threshold)
     for row in range(count):
-        if is_fixed[row]:
-            for side in range(SIDE_COUNT):
-                forward[side, row] = 0.0
-    if count > 0:
-        diagonal, below, sides = _locate(panel, 0, 0), _locate(panel, 0, count), _locate(forward, 0, 0)
-        blas.solve_triangular(LEFT, NORMAL, (count, SIDE_COUNT), diagonal, sides)
-        if retained > 0:
-            blas.subtract_outer_product((retained, count), below, _locate(matrix, count, count))
-            blas.multiply_general(
-                (NORMAL, NORMAL), (retained, SIDE_COUNT, count), -1, below, sides, 1, _locate(forward, 0, count)
+        if front.inverses[row] == 0:
+            _subtract_probes(left, front.left_columns, row, front.prescribed, sides)
+            _subtract_probes(right, front.right_columns, row, front.prescribed, sides)
+    for row in range(count):
+        store_half(panel, row * stride + stop, load_half(sides, SIDE_COUNT * row))
+        store_half(panel, row * stride + stop + 2, load_half(sides, SIDE_COUNT * row + 2))
+    for column in range(start, stop + SIDE_COUNT, TILE_SIZE):
+        _substitute_forward(front, column, scale, threshold)
+
+    retained = stop - start
+    for first in range(start, stop, TILE_SIZE):
+        for column in range(first, stop + SIDE_COUNT, TILE_SIZE):
+            tile = subtract_transposed_product(
+                create_zero_tile(), (panel, first, stride), (panel, column, stride), count
             )
-    for side in range(SIDE_COUNT):
-        _copy_vector(forward[side, count:], information[side * retained :])
-    cursor = SIDE_COUNT * retained
-    for row in range(count, size):
-        _copy_vector(matrix[row, row:], information[cursor:])
-        cursor += size - row
-    information[cursor] = scale
+            store_tile(strip, column, stride, tile)
+        left_row = _add_rows(left, front.left_columns, left_row, (first, first + TILE_SIZE), strip, stride)
+        right_row = _add_rows(right, front.right_columns, right_row, (first, first + TILE_SIZE), strip, stride)
+        for row in range(first, min(first + TILE_SIZE, stop)):
+            line = (row - first) * stride
+            _copy_items(strip, line + row, information, _locate_row(retained, row - start), stop - row)
+            for side in range(SIDE_COUNT):
+                total = sides[np.uint64(row), side] + strip[np.uint64(line + stop + side)]
+                information[np.uint64(side * retained + row - start)] = total
+    information[-1] = scale
 
 
 @compile_helper
-def _has_covariance_changed(covariance: FloatArray, positions: IndexArray, packed: FloatArray) -> bool:
-    """Compare the child's part of `covariance` with its previous one, the upper triangle `packed`."""
-    count, cursor = len(positions), 0
+def _substitute_backward(front: Front, strip: FloatArray, first_stop: int, row_stop: int) -> None:
+    """Solve for the rows of `strip` before `first_stop`, which hold their right-hand sides, from those up to `row_stop`."""
+    panel, stride = front.panel, front.stride
+    for first in range(first_stop - TILE_SIZE, -1, -TILE_SIZE):
+        known, tile = first + TILE_SIZE, load_tile(strip, TILE_SIZE * first, TILE_SIZE)
+        factors = panel, first * stride + known, stride
+        tile = subtract_product(tile, factors, (strip, TILE_SIZE * known, TILE_SIZE), row_stop - known)
+        tile = solve_triangle(tile, panel, first * stride + first, stride, front.inverses, first, False)
+        store_tile(strip, TILE_SIZE * first, TILE_SIZE, tile)
+
+
+@compile_helper
+def _solve_sides(front: Front, result: FloatArray, solution: FloatArray) -> None:
+    start, stop = front.retained_start, front.retained_stop
+    for row in range(stop):
+        for side in range(SIDE_COUNT):
+            source = front.panel if row < start else result
+            offset = row * front.stride + stop + side if row < start else side * (stop - start) + row - start
+            solution[np.uint64(row), side] = source[np.uint64(offset)]
+    _substitute_backward(front, solution, start, stop)
+    for row in range(front.eliminated_count):
+        store_lanes(solution, 2 * row, load_lanes(solution, 2 * row) + load_lanes(front.prescribed, row))
+
+
+@compile_helper
+def _solve_multipliers(front: Front, strip: FloatArray, multipliers: FloatArray) -> None:
+    """T is upper triangular, and the tiles of its zeros are not written."""
+    start, stride = front.retained_start, front.stride
+    for column in range(0, front.retained_stop, TILE_SIZE):
+        row_stop = min(column + TILE_SIZE, start)
+        for first in range(0, row_stop, TILE_SIZE):
+            tile = create_zero_tile() if column < start else load_tile(front.panel, first * stride + column, stride)
+            store_tile(strip, TILE_SIZE * first, TILE_SIZE, tile)
+        for lane in range(TILE_SIZE if column < start else 0):
+            strip[np.uint64(TILE_SIZE * (column + lane) + lane)] = 1.0
+        _substitute_backward(front, strip, row_stop, min(row_stop, front.eliminated_count))
+        for first in range(0, row_stop, TILE_SIZE):
+            tile = transpose_tile(load_tile(strip, TILE_SIZE * first, TILE_SIZE))
+            store_tile(multipliers, first * stride + TILE_SIZE * column, TILE_SIZE, tile)
+
+
+@compile_helper
+def _load_symmetric_columns(front: Front, covariance: FloatArray, column: int, strip: FloatArray) -> None:
+    """Copy TILE_SIZE columns of the retained part of `covariance`, which has only its upper triangle, to `strip`."""
+    stride = front.stride
+    for first in range(front.retained_start, column + 1, TILE_SIZE):
+        store_tile(strip, TILE_SIZE * first, TILE_SIZE, load_tile(covariance, first * stride + column, stride))
+    for first in range(column + TILE_SIZE, front.retained_stop, TILE_SIZE):
+        tile = transpose_tile(load_tile(covariance, column * stride + first, stride))
+        store_tile(strip, TILE_SIZE * first, TILE_SIZE, tile)
+    for row in range(TILE_SIZE):
+        for lane in range(row):
+            strip[np.uint64(TILE_SIZE * (column + row) + lane)] = strip[np.uint64(TILE_SIZE * (column + lane) + row)]
+
+
+@compile_helper
+def _add_rounding_errors(front: Front, multipliers: FloatArray, covariance: FloatArray, strip: FloatArray) -> None:
+    """Add the size of its rounding error to the variance of each eliminated unknown, so that no sigma is too small.
+
+    Large `multipliers` cancel, and the fronts below amplify what rounding leaves of them.
+    """
+    stride = front.stride
+    for first in range(0, front.eliminated_count, TILE_SIZE):
+        low = high = broadcast_value(0.0)
+        for column in range(front.retained_start, front.retained_stop):
+            variance, index = (
+                broadcast_value(abs(covariance[np.uint64(column * (stride + 1))])),
+                first * stride // 4 + 2 * column,
+            )
+            low += load_lanes(multipliers, index) * load_lanes(multipliers, index) * variance
+            high += load_lanes(multipliers, index + 1) * load_lanes(multipliers, index + 1) * variance
+        store_lanes(strip, 0, low)
+        store_lanes(strip, 1, high)
+        for lane in range(TILE_SIZE):
+            covariance[np.uint64((first + lane) * (stride + 1))] += UNIT_ROUNDOFF * strip[lane]
+
+
+@compile_helper
+def _complete_covariance(front: Front, result: FloatArray, workspace: Workspace) -> None:
+    """Write the upper triangle of the front's covariance Z: Z12 = -U Z22, and Z11 = T T' - U Z21."""
+    start, stop, stride = front.retained_start, front.retained_stop, front.stride
+    covariance, multipliers, strip = workspace.covariance, workspace.multipliers, workspace.strip
+    for row in range(start, stop):
+        store_lanes(covariance, (row * stride + stop >> 3 << 1), broadcast_value(0.0))
+        store_lanes(covariance, (row * stride + stop >> 3 << 1) + 1, broadcast_value(0.0))
+        _copy_items(result, _locate_row(stop - start, row - start), covariance, row * (stride + 1), stop - row)
+    _solve_multipliers(front, strip, multipliers)
+    for column in range(start, stop, TILE_SIZE):
+        _load_symmetric_columns(front, covariance, column, strip)
+        for first in range(0, start, TILE_SIZE):
+            factors, known = (
+                (multipliers, first * stride + TILE_SIZE * start, TILE_SIZE),
+                (strip, TILE_SIZE * start, TILE_SIZE),
+            )
+            tile = subtract_transposed_product(create_zero_tile(), factors, known, stop - start)
+            store_tile(covariance, first * stride + column, stride, tile)
+    for column in range(0, start, TILE_SIZE):
+        for first in range(start, stop, TILE_SIZE):
+            tile = transpose_tile(load_tile(covariance, column * stride + first, stride))
+            store_tile(strip, TILE_SIZE * first, TILE_SIZE, tile)
+        inverse = multipliers, column * stride + TILE_SIZE * column, TILE_SIZE
+        for first in range(0, column + 1, TILE_SIZE):
+            factors = multipliers, first * stride + TILE_SIZE * column, TILE_SIZE
+            tile = negate_tile(
+                subtract_transposed_product(create_zero_tile(), factors, inverse, front.eliminated_count - column)
+            )
+            factors, known = (
+                (multipliers, first * stride + TILE_SIZE * start, TILE_SIZE),
+                (strip, TILE_SIZE * start, TILE_SIZE),
+            )
+            tile = subtract_transposed_product(tile, factors, known, stop - start)
+            store_tile(covariance, first * stride + column, stride, tile)
+    _add_rounding_errors(front, multipliers, covariance, strip)
+
+
+@compile_helper
+def _has_covariance_changed(covariance: FloatArray, stride: int, columns: IndexArray, result: FloatArray) -> bool:
+    """Compare the child's part of `covariance` with that in its previous `result`."""
+    count = len(columns)
     for row in range(count):
-        line, previous = covariance[positions[row]], packed[cursor]
-        variance = line[positions[row]]
+        line, cursor = _get_column(columns, row) * stride, _locate_row(count, row)
+        variance, previous = covariance[np.uint64(line + _get_column(columns, row))], result[np.uint64(cursor)]
         if abs(variance - previous) > COVARIANCE_TOLERANCE * previous:
             return True
         diagonal = cursor
-        for column in range(row + 2, count, 2):
-            diagonal += 2 * (count - column) + 3
-            position = positions[column]
-            old = previous + packed[diagonal] - 2 * packed[cursor + column - row]
-            new = variance + covariance[position, position] - 2 * line[position]
+        for other in range(row + 2, count, 2):
+            diagonal += 2 * (count - other) + 3
+            column = _get_column(columns, other)
+            old = previous + result[np.uint64(diagonal)] - 2 * result[np.uint64(cursor + other - row)]
+            new = variance + covariance[np.uint64(column * (stride + 1))] - 2 * covariance[np.uint64(line + column)]
             if abs(new - old) > DIFFERENCE_TOLERANCE * old + 1e-6 * previous:
                 return True
-        cursor += count - row
     return False
 
 
 @compile_helper
-def _extract_child(
-    solution: FloatArray, covariance: FloatArray, positions: IndexArray, mode: int, result: FloatArray
-) -> bool:
+def _extract_child(workspace: Workspace, stride: int, columns: IndexArray, mode: int, result: FloatArray) -> bool:
     """Write a child's result. Its covariance is kept for `mode` 0, updated if it differs for 1, and updated for 2."""
-    count = len(positions)
-    cursor = SIDE_COUNT * count
+    count, covariance = len(columns), workspace.covariance
     for row in range(count):
         for side in range(SIDE_COUNT):
-            result[side * count + row] = solution[side, positions[row]]
-    is_updated = mode == 2 or (mode == 1 and _has_covariance_changed(covariance, positions, result[cursor:]))
+            result[np.uint64(side * count + row)] = workspace.solution[np.uint64(columns[row]), side]
+    is_updated = mode == 2 or (mode == 1 and _has_covariance_changed(covariance, stride, columns, result))
     for row in range(count if is_updated else 0):
-        source, target, columns = covariance[positions[row]], result[cursor : cursor + count - row], positions[row:]
-        target[0] = source[make_unsigned(columns[0])]
-        for pair in range(len(target) >> 1):
-            offset = np.uint64((row & 1) + 2 * pair)
-            store_half(target, offset, load_half(source, columns[offset]))
-        cursor += count - row
+        line, target = _get_column(columns, row) * stride, _locate_row(count, row) - row
+        result[np.uint64(target + row)] = covariance[np.uint64(line + _get_column(columns, row))]
+        for pair in range((row + 1) >> 1, count >> 1):
+            store_half(result, target + 2 * pair, load_half(covariance, line + _get_column(columns, 2 * pair)))
     return is_updated
 
 
-@compile_helper
-def _add_rounding_errors(unit: FloatArray, covariance: FloatArray) -> None:
-    """Add the size of its rounding error to the variance of each eliminated unknown, so that no sigma is too small.
-
-    Large multipliers in `unit` cancel, and the fronts below amplify what rounding leaves of them.
-    """
-    count, size = unit.shape
-    for row in range(0, count, 2):  # Two sums hide the latency of the additions.
-        first = second = 0.0
-        for column in range(make_unsigned(count), make_unsigned(size)):
-            variance = abs(covariance[column, column])
-            first, second = first + unit[row, column] ** 2 * variance, second + unit[row + 1, column] ** 2 * variance
-        covariance[row, row] += UNIT_ROUNDOFF * first
-        covariance[row + 1, row + 1] += UNIT_ROUNDOFF * second
-
-
-@compile_allocating
+@compile_entry
 def solve_front(
     front: Front,
     result: FloatArray,
     flags: tuple[bool, bool, bool],
-    workspace: FloatArray,
+    workspace: Workspace,
     left: FloatArray,
     right: FloatArray,
 ) -> tuple[bool, bool]:
@@ -286,51 +393,10 @@ def solve_front(
 
     `flags` says whether to compute covariances, and whether the left and the right child need theirs in any case.
     """
-    panel = front.panel
-    count, size = panel.shape
-    retained = size - count
-    solution = front.forward.copy()
-    for side in range(SIDE_COUNT):
-        _copy_vector(result[side * retained : (side + 1) * retained], solution[side, count:])
-    diagonal, below, sides = _locate(panel, 0, 0), _locate(panel, 0, count), _locate(solution, 0, 0)
-    if count > 0:
-        if retained > 0:
-            known = _locate(solution, 0, count)
-            blas.multiply_general((TRANSPOSED, NORMAL), (count, SIDE_COUNT, retained), -1, below, known, 1, sides)
-        blas.solve_triangular(LEFT, TRANSPOSED, (count, SIDE_COUNT), diagonal, sides)
-    for side in range(1, SIDE_COUNT):
-        _subtract_multiple(front.prescribed[side], -1.0, solution[side])
-
-    covariance = workspace[: size * size].reshape(size, size)
+    _solve_sides(front, result, workspace.solution)
     if flags[0]:
-        cursor = SIDE_COUNT * retained
-        for row in range(count, size):
-            _copy_vector(result[cursor : cursor + size - row], covariance[row, row:])
-            cursor += size - row
-    if flags[0] and count > 0:
-        # With [T; U] = [I; L21] L11^-1: Z21 = -Z22 U and Z11 = T' T - U' Z21.
-        unit = workspace[size * size : size * (size + count)].reshape(count, size)
-        _solve_multipliers(front, unit)
-        if retained > 0:
-            known, cross = _locate(covariance, count, count), _locate(covariance, 0, count)
-            blas.multiply_symmetric_negated((retained, count), known, _locate(unit, 0, count), cross)
-        for first in range(0, count, CORNER_BLOCK_SIZE):  # Only the upper triangle is needed.
-            row_count, corner, inverse = (
-                min(CORNER_BLOCK_SIZE, count - first),
-                _locate(covariance, first, first),
-                _locate(unit, first, first),
-            )
-            blas.multiply_general(
-                (TRANSPOSED, NORMAL), (count - first, row_count, count - first), 1, inverse, inverse, 0, corner
-            )
-            if retained > 0:
-                shape, factors = (
-                    (count - first, row_count, retained),
-                    (_locate(unit, first, count), _locate(covariance, first, count)),
-                )
-                blas.multiply_general((TRANSPOSED, NORMAL), shape, -1, factors[0], factors[1], 1, corner)
-        _add_rounding_errors(unit, covariance)
+        _complete_covariance(front, result, workspace)
     return (
-        _extract_child(solution, covariance, front.left_positions, int(flags[0]) + int(flags[1]), left),
-        _extract_child(solution, covariance, front.right_positions, int(flags[0]) + int(flags[2]), right),
+        _extract_child(workspace, front.stride, front.left_columns, int(flags[0]) + int(flags[1]), left),
+        _extract_child(workspace, front.stride, front.right_columns, int(flags[0]) + int(flags[2]), right),
     )

@@ -10,10 +10,8 @@ from gridtwin.arrays import BoolArray, IndexArray
 from gridtwin.errors import InvalidInputError
 from gridtwin.estimation.boundary.blocks import Attempt, Boundary, BoundaryBlock
 from gridtwin.estimation.boundary.exchange import create_tag
-from gridtwin.estimation.boundary.fronts import Front, eliminate_front, solve_front
-from gridtwin.estimation.network.layout import SIDE_COUNT
+from gridtwin.estimation.boundary.fronts import MAX_FRONT_SIZE, Front, Workspace, eliminate_front, solve_front
 from gridtwin.estimation.parameters import RANK_PIVOT_RATIO, VARIANCE_PERIOD
-from gridtwin.estimation.solver.blas import MAX_DIMENSION
 
 
 @dataclass(frozen=True)
@@ -42,9 +40,9 @@ class MergeTreeSolver:
             variables = self._front_variables[node] = np.union1d(self._variables[left], self._variables[right])
             self._variables.append(variables[boundary.elimination_node[variables] != node])
         size = 2 * max(map(len, self._front_variables.values()), default=0)
-        if size > MAX_DIMENSION:
-            raise InvalidInputError(f"a merge has {size} boundary unknowns; expected at most {MAX_DIMENSION}")
-        self._workspace = np.empty(2 * size * size)
+        if size > MAX_FRONT_SIZE:
+            raise InvalidInputError(f"a merge has {size} boundary unknowns; expected at most {MAX_FRONT_SIZE}")
+        self._workspace = Workspace(size)
         self._fronts: dict[int, Front] = {}
         self._blocks: dict[int, BoundaryBlock] = {}
         self._schedule_key = (b"", -1)
@@ -60,8 +58,7 @@ class MergeTreeSolver:
             (2 * np.searchsorted(variables, self._variables[child])[:, None] + np.arange(2)).ravel().astype(np.int32)
             for child in self._children[node]
         )
-        sides = (np.zeros((SIDE_COUNT, size)), np.zeros((SIDE_COUNT, count)))
-        return Front(node * 7919, left, right, np.zeros((count, size)), np.zeros(count, np.bool_), *sides)
+        return Front(node * 7919, left, right, count, size)
 
     def _update_schedule(self, attempt: Attempt) -> _Schedule:
         key = (attempt.area_worker.tobytes(), attempt.worker_index)

@@ -2,13 +2,13 @@
 
 import heapq
 import itertools
-import math
 
 import numpy as np
 
-from gridtwin.arrays import FloatArray, IndexArray
+from gridtwin.arrays import IndexArray
 from gridtwin.estimation.compilation import compile_allocating, compile_helper, widen_integer
 from gridtwin.estimation.network.layout import FLOW_NONE, FLOW_OWN, SIDE_COUNT, Structure, Tables
+from gridtwin.estimation.solver.tiles import allocate_aligned
 
 _identifiers = itertools.count()
 
@@ -209,12 +209,6 @@ def list_targets(column_start: IndexArray, block_row: IndexArray, column_count: 
     return target_start, targets
 
 
-def _allocate_lanes(*shape: int) -> FloatArray:
-    """Return zeros of which no group of four straddles a cache line."""
-    buffer = np.zeros(math.prod(shape) + 3)
-    return buffer[-buffer.ctypes.data // 8 % 4 :][: math.prod(shape)].reshape(shape)
-
-
 def create_structure(tables: Tables, bus_order: IndexArray, boundary_count: int) -> Structure:
     """Analyze the gain matrix for `tables.flow_source`; the last `boundary_count` buses form a dense block."""
     variable_slot, entry_start, entry_variable = _list_entries(tables, bus_order)
@@ -235,12 +229,12 @@ def create_structure(tables: Tables, bus_order: IndexArray, boundary_count: int)
         block_row=block_row,
         targets=list_targets(column_start, block_row, interior_count)[1],
         pair_counts=np.add(entry_variable[pairs[:, 0]] != entry_variable[pairs[:, 1]], 1, dtype=np.float32),
-        jacobian=_allocate_lanes(len(entry_variable), 4),
-        factor=_allocate_lanes(len(block_row), 4),
-        covariance=_allocate_lanes(len(block_row), 4),
-        forward=_allocate_lanes(variable_count, 2, SIDE_COUNT),
-        prescribed=_allocate_lanes(variable_count, 2, SIDE_COUNT),
-        solution=_allocate_lanes(variable_count, 2, SIDE_COUNT),
+        jacobian=allocate_aligned(len(entry_variable), 4),
+        factor=allocate_aligned(len(block_row), 4),
+        covariance=allocate_aligned(len(block_row), 4),
+        forward=allocate_aligned(variable_count, 2, SIDE_COUNT),
+        prescribed=allocate_aligned(variable_count, 2, SIDE_COUNT),
+        solution=allocate_aligned(variable_count, 2, SIDE_COUNT),
         scales=np.zeros(variable_count),
-        unit=_allocate_lanes(variable_count + 1, 4),
+        unit=allocate_aligned(variable_count + 1, 4),
     )
