@@ -5,13 +5,15 @@ LLVM is told that no two fields overlap. See journal/column-tables.md.
 """
 
 import operator
-from collections.abc import Callable
-from typing import Any, cast
+from collections.abc import Callable, Iterator
+from functools import cache
+from typing import Any, TypeAlias, cast
 
 import numpy as np
 from llvmlite import ir
 from numba import extending, types
 from numba.core import cgutils
+from numba.core.imputils import RefType, iternext_impl
 from numba.core.typing.templates import AbstractTemplate, AttributeTemplate, infer, infer_global
 from numba.np.numpy_support import from_dtype
 
@@ -24,6 +26,7 @@ _ALIGNMENT = 64
 _WORD = ir.IntType(64)
 
 
+@cache
 def _list_offsets(dtype: np.dtype[np.void]) -> dict[str, int]:
     """Return each column's offset, in bytes for each row of capacity."""
     names = dtype.names or ()
@@ -31,10 +34,10 @@ def _list_offsets(dtype: np.dtype[np.void]) -> dict[str, int]:
 
 
 class Columns:
-    """Zeros with the scalar fields of `dtype`. A kernel reaches the table through a `Struct`.
+    """Zeros with the fields of `dtype`.
 
-    Python takes a column, as in `table["weight"][index]`. A kernel takes a row, as in `table[index].weight`, and its
-    index must not be negative.
+    Python takes a column, as in `table["weight"][index]`; any other key gives a read-only copy of those rows as records.
+    A kernel iterates, or takes a row, as in `table[index].weight`, and its index must not be negative.
     """
 
     def __init__(self, length: int, dtype: np.dtype[np.void]) -> None:
@@ -43,15 +46,30 @@ class Columns:
         size = capacity * sum(dtype[name].itemsize for name in offsets)
         buffer = np.zeros(size + _ALIGNMENT, np.uint8)
         self.buffer = buffer[-buffer.ctypes.data % _ALIGNMENT :][:size]
+        self._address = self.buffer.ctypes.data
         self._columns = {
             name: np.frombuffer(self.buffer, dtype[name], length, offset * capacity) for name, offset in offsets.items()
         }
 
+    @classmethod
+    def from_records(cls, records: RecordArray) -> "Columns":
+        table = cls(len(records), records.dtype)
+        for name, column in table._columns.items():
+            column[:] = records[name]
+        return table
+
     def __len__(self) -> int:
         return self._length
 
+    def __iter__(self) -> Iterator[Any]:
+        return iter(self.copy_records())
+
     def __getitem__(self, key: Any) -> Any:
-        return self._columns[key]
+        if isinstance(key, str):
+            return self._columns[key]
+        records = self.copy_records()[key]
+        records.flags.writeable = False
+        return records
 
     def __setitem__(self, name: str, values: Any) -> None:
         self._columns[name][:] = values
@@ -63,6 +81,10 @@ class Columns:
         return records
 
 
+Table: TypeAlias = RecordArray | Columns
+"""For a helper that kernels call with either."""
+
+
 class _TableType(types.Type):  # type: ignore[misc]
     def __init__(self, dtype: np.dtype[np.void]) -> None:
         self.record_dtype = dtype
@@ -71,8 +93,20 @@ class _TableType(types.Type):  # type: ignore[misc]
         super().__init__(f"{type(self).__name__}{_FORMAT_VERSION}({self.layout})")
 
 
-class ColumnsType(_TableType):
+class ColumnsType(_TableType, types.IterableType):  # type: ignore[misc]
     """Its value is the address and the length."""
+
+    @property
+    def iterator_type(self) -> Any:
+        return _IteratorType(self)
+
+
+class _IteratorType(types.SimpleIteratorType):  # type: ignore[misc]
+    """Its value is the table, and the address of the next index."""
+
+    def __init__(self, table_type: ColumnsType) -> None:
+        self.table_type = table_type
+        super().__init__(f"iter({table_type})", _RowType(table_type.record_dtype))
 
 
 class _RowType(_TableType):
@@ -89,6 +123,24 @@ extending.register_model(_RowType)(
         manager, row_type, [("address", types.voidptr), ("capacity", types.int64), ("index", types.int64)]
     )
 )
+
+
+extending.register_model(_IteratorType)(
+    lambda manager, iterator_type: extending.models.StructModel(
+        manager, iterator_type, [("table", iterator_type.table_type), ("index", types.EphemeralPointer(types.int64))]
+    )
+)
+extending.typeof_impl.register(Columns)(lambda table, _context: ColumnsType(table.dtype))
+
+
+@extending.unbox(ColumnsType)  # type: ignore[untyped-decorator]
+def _unbox_table(table_type: ColumnsType, table: Any, context: Any) -> Any:
+    value = context.context.make_helper(context.builder, table_type)
+    address, length = (context.pyapi.object_getattr_string(table, name) for name in ("_address", "_length"))
+    value.address, value.length = context.pyapi.long_as_voidptr(address), context.pyapi.long_as_longlong(length)
+    for item in (address, length):
+        context.pyapi.decref(item)
+    return extending.NativeValue(value._getvalue(), is_error=context.pyapi.c_api_error())
 
 
 @infer_global(len)
@@ -140,10 +192,32 @@ def _get_length(_context: Any, builder: Any, _signature: Any, arguments: Any) ->
 
 @extending.lower_builtin(operator.getitem, ColumnsType, types.Integer)  # type: ignore[untyped-decorator]
 def _get_row(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+    return _create_row(context, builder, signature.return_type, *arguments)
+
+
+@extending.lower_builtin("getiter", ColumnsType)  # type: ignore[untyped-decorator]
+def _create_iterator(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+    iterator = context.make_helper(builder, signature.return_type)
+    iterator.table, iterator.index = arguments[0], cgutils.alloca_once_value(builder, _WORD(0))
+    return iterator._getvalue()
+
+
+@extending.lower_builtin("iternext", _IteratorType)  # type: ignore[untyped-decorator]
+@iternext_impl(RefType.UNTRACKED)  # type: ignore[untyped-decorator]
+def _advance_iterator(context: Any, builder: Any, signature: Any, arguments: Any, result: Any) -> None:
+    iterator = context.make_helper(builder, signature.args[0], arguments[0])
+    index = builder.load(iterator.index)
+    is_valid = builder.icmp_signed("<", index, builder.extract_value(iterator.table, 1))
+    result.set_valid(is_valid)
+    with builder.if_then(is_valid):
+        result.yield_(_create_row(context, builder, signature.args[0].yield_type, iterator.table, index))
+        builder.store(cgutils.increment_index(builder, index), iterator.index)
+
+
+def _create_row(context: Any, builder: Any, row_type: _RowType, table: Any, index: Any) -> Any:
     # On Intel's processors LLVM otherwise uses half of a register. llvmlite's own `add` lacks this attribute.
     set.add(builder.function.attributes, '"prefer-vector-width"="512"')
-    (table, index), row = arguments, context.make_helper(builder, signature.return_type)
-    length = builder.extract_value(table, 1)
+    row, length = context.make_helper(builder, row_type), builder.extract_value(table, 1)
     if context.enable_boundscheck:
         cgutils.do_boundscheck(context, builder, index, length)
     row.address, row.index = builder.extract_value(table, 0), index
@@ -169,6 +243,8 @@ def _locate_field(context: Any, builder: Any, row_type: _RowType, row: Any, name
 @extending.lower_getattr_generic(_RowType)  # type: ignore[untyped-decorator]
 def _load_field(context: Any, builder: Any, row_type: _RowType, row: Any, name: str) -> Any:
     address, tag = _locate_field(context, builder, row_type, row, name)
+    if isinstance(row_type.fields[name][0], types.Record):
+        return address  # A record's value is its address.
     data = builder.load(address)
     data.set_metadata("tbaa", tag)
     return context.data_model_manager[row_type.fields[name][0]].from_data(builder, data)

@@ -290,7 +290,7 @@ class Estimator:
     def list_unlocated_openings(self, area: int) -> list[int]:
         """Return the breakers of `area` whose branch was open in the latest attempt, with no report at either end."""
         tables = self._areas[area].tables
-        ends = tables.ends.reshape(-1, 2)
+        ends = {name: tables.ends[name].reshape(-1, 2) for name in ("report", "breaker", "is_own")}
         is_open = (tables.branches["accepted"] & BOTH_CLOSED == 0) & (ends["report"] == UNREPORTED).all(axis=1)
         return list(ends["breaker"][is_open[:, None] & ends["is_own"] & (ends["breaker"] >= 0)].tolist())
 

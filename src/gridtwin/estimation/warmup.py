@@ -18,7 +18,7 @@ from gridtwin.estimation.idleness import is_frame_empty
 from gridtwin.estimation.local import estimate_frames
 from gridtwin.estimation.measurements.settings import ReportedSettings, load_reports, remove_untrusted_reports
 from gridtwin.estimation.network import islands
-from gridtwin.estimation.network.corrections import list_corrected_ties
+from gridtwin.estimation.network.corrections import list_corrected_ties, update_branch_terms
 from gridtwin.estimation.network.layout import TIE_END_DTYPE
 from gridtwin.estimation.publication import deadbands, discounts, relaxation
 from gridtwin.estimation.publication.generators import label_generators, list_monitored_units
@@ -78,6 +78,7 @@ def _call_fault_kernels(system: System, area: Area, frame: Frame) -> None:
     deadbands.cover_shared_lag(tables, structure, context.quantity_map, context.deadbands, 0.0)
     islands.exclude_stopped_sources(tables, context.components, np.zeros((0, 2), np.int64), 0)
     list_corrected_ties(tables, 0)
+    update_branch_terms(tables)
     critical.add_critical_errors(tables, structure, errors)
     critical.mark_dependent_rows(tables, structure, errors)
     sparse.multiply_covariance(structure, errors, errors.copy())

@@ -66,9 +66,9 @@ def write_parameters(tables: Tables, conclusion: Conclusion) -> frozenset[int]:
         (tables.branches, conclusion.is_tap_estimated[::2], "has_unknown_tap", "is_tap_free"),
         (tables.buses, conclusion.is_shunt_estimated, "has_unknown_shunt", "is_shunt_free"),
     ):
-        own = table[: len(is_estimated)]
-        has_new_estimate |= bool((is_estimated & own[free_name]).any())
-        own[free_name] = own[unknown_name] & ~is_estimated
+        is_free, is_unknown = (table[name][: len(is_estimated)] for name in (free_name, unknown_name))
+        has_new_estimate |= bool((is_estimated & is_free).any())
+        is_free[:] = is_unknown & ~is_estimated
     return conclusion.affected_areas if has_new_estimate else frozenset()
 
 

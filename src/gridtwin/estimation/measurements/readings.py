@@ -3,7 +3,7 @@
 import math
 
 from gridtwin.arrays import RecordArray
-from gridtwin.columns import add_unordered, read_item
+from gridtwin.columns import Columns, add_unordered, read_item
 from gridtwin.estimation.compilation import (
     compile_entry,
     compile_helper,
@@ -112,7 +112,7 @@ def update_reading_weight(row: RecordArray, past: RecordArray) -> None:
 
 
 @compile_inline
-def is_outdated(ends: RecordArray, index: int) -> bool:
+def is_outdated(ends: Columns, index: int) -> bool:
     """Return whether the gateway of end `index` has been silent since before the far end operated."""
     return bool(ends[index].silence_us > ends[index ^ 1].change_age_us)
 

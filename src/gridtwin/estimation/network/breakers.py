@@ -4,6 +4,7 @@ import math
 from typing import TypeAlias
 
 from gridtwin.arrays import RecordArray
+from gridtwin.columns import Table
 from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline, widen_integer
 from gridtwin.estimation.measurements.readings import (
     get_observed_excess,
@@ -57,7 +58,7 @@ def _can_equal(flow: Flow, expected: complex) -> bool:
 
 
 @compile_helper
-def check_flows(ends: RecordArray, branch: RecordArray, index: int, sent: Flow, received: Flow) -> int:
+def check_flows(ends: Table, branch: RecordArray, index: int, sent: Flow, received: Flow) -> int:
     """Return the hypotheses about branch `index` that the flows at its from and to ends do not refute."""
     is_from_zero, is_to_zero = _can_equal(sent, 0j), _can_equal(received, 0j)
     accepted = int(is_from_zero and is_to_zero)
@@ -90,7 +91,7 @@ def check_energization(first: int, second: int) -> int:
 
 
 @compile_inline
-def select_hypotheses(ends: RecordArray, index: int, accepted: int) -> int:
+def select_hypotheses(ends: Table, index: int, accepted: int) -> int:
     """Return the `accepted` hypotheses about branch `index` that agree with the reports; without one, all of them."""
     agreeing = ALL_HYPOTHESES
     for side in range(2):
@@ -113,7 +114,7 @@ def has_free_flow(end: RecordArray, side: int, hypotheses: int) -> bool:
 
 
 @compile_inline
-def is_unreported(ends: RecordArray, index: int) -> bool:
+def is_unreported(ends: Table, index: int) -> bool:
     return bool(ends[2 * index].report == UNREPORTED or ends[2 * index + 1].report == UNREPORTED)
 
 

@@ -3,12 +3,13 @@
 import numpy as np
 
 from gridtwin.arrays import ComplexArray, IndexArray, RecordArray
+from gridtwin.columns import Table
 from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_helper
 from gridtwin.estimation.network.layout import Tables
 
 
 @compile_helper
-def set_branch_terms(ends: RecordArray, branches: RecordArray, index: int) -> None:
+def set_branch_terms(ends: Table, branches: Table, index: int) -> None:
     branch, first, second = branches[index], ends[2 * index], ends[2 * index + 1]
     impedance = branch.nominal_impedance + branch.applied.impedance
     tap = branch.nominal_tap * (1 + branch.applied.tap)
@@ -25,9 +26,15 @@ def set_branch_terms(ends: RecordArray, branches: RecordArray, index: int) -> No
 
 @compile_entry
 def set_all_branch_terms(ends: RecordArray, branches: RecordArray) -> None:
-    """Call this after changing nominal parameters."""
     for index in range(len(branches)):
         set_branch_terms(ends, branches, index)
+
+
+@compile_entry
+def update_branch_terms(tables: Tables) -> None:
+    """Call this after changing nominal parameters."""
+    for index in range(len(tables.branches)):
+        set_branch_terms(tables.ends, tables.branches, index)
 
 
 @compile_helper

@@ -7,6 +7,7 @@ needs only one of them, and a branch without a report already serves, so no sear
 import numpy as np
 
 from gridtwin.arrays import ByteArray, RecordArray
+from gridtwin.columns import Columns
 from gridtwin.estimation.compilation import compile_allocating, compile_helper, compile_inline, widen_integer
 from gridtwin.estimation.measurements.readings import DEAD_VOLTAGE_PU, is_significant, is_usable
 from gridtwin.estimation.network.breakers import get_estimated_flow, is_refuted
@@ -32,7 +33,7 @@ def _reads_dead(tables: Tables, index: int) -> bool:
 
 
 @compile_inline
-def _has_lost_flow(ends: RecordArray, index: int) -> bool:
+def _has_lost_flow(ends: Columns, index: int) -> bool:
     return bool(ends[index].is_doubted and ends[index ^ 1].report != OPEN)
 
 

@@ -407,9 +407,9 @@ class Tables(Struct):
     """For each row of `point`: an unknown with less conditional information than this is undetermined."""
     typical_sigma: Final[float]
     """Of the area's power sensors."""
-    buses: RecordArray
-    ends: RecordArray
-    branches: RecordArray
+    buses: Columns
+    ends: Columns
+    branches: Columns
     incident_ends: IndexArray
     flow_source: ByteArray
     rows: Columns

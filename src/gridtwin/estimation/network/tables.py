@@ -6,7 +6,7 @@ from gridtwin.arrays import IndexArray, RecordArray
 from gridtwin.columns import Columns
 from gridtwin.estimation.boundary.blocks import Boundary
 from gridtwin.estimation.network import layout
-from gridtwin.estimation.network.corrections import set_all_branch_terms
+from gridtwin.estimation.network.corrections import set_all_branch_terms, update_branch_terms
 from gridtwin.estimation.network.layout import Tables
 from gridtwin.estimation.parameters import MAX_CONDITIONAL_SIGMA
 from gridtwin.model.frame import NO_AGE_US
@@ -66,7 +66,7 @@ def set_branch_parameters(tables: Tables, rows: IndexArray, model: Branches) -> 
     for name in ("nominal_impedance", "nominal_tap", "from_shunt", "to_shunt", "is_short"):
         tables.branches[name][rows] = branches[name]
     tables.branches["applied"][rows] = tables.branches["estimated"][rows] = 0
-    set_all_branch_terms(tables.ends, tables.branches)
+    update_branch_terms(tables)
 
 
 class TableBuilder:
@@ -195,7 +195,9 @@ class TableBuilder:
         history["sensor_sigma"][quantity_map["row"]] = sigma
         history["is_constrained"][quantity_map["row"]] = quantity_map["is_constrained"]
         targets = quantity_map[sensor_quantity]
-        np.maximum.at(history["max_sensor_sigma"], targets["row"], sensor_sigmas * targets["scale"])
+        np.maximum.at(
+            history["max_sensor_sigma"], targets["row"], (sensor_sigmas * targets["scale"]).astype(np.float32)
+        )
         history["bus"][quantity_map["row"]], history["end"][quantity_map["row"]] = home_bus, end_index
 
         trends = Columns(row_count, layout.TREND_DTYPE)
@@ -240,9 +242,9 @@ class TableBuilder:
             link_start=link_start,
             min_pivots=np.concatenate([bus_pivots, np.full(len(ends), flow_sigma**-2)]),
             typical_sigma=typical_sigma,
-            buses=buses,
-            ends=ends,
-            branches=branches,
+            buses=Columns.from_records(buses),
+            ends=Columns.from_records(ends),
+            branches=Columns.from_records(branches),
             incident_ends=incident_ends,
             flow_source=np.zeros(len(ends), np.uint8),
             rows=Columns(row_count, layout.ROW_DTYPE),

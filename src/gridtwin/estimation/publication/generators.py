@@ -6,6 +6,7 @@ from typing import Final
 import numpy as np
 
 from gridtwin.arrays import IndexArray, RecordArray
+from gridtwin.columns import Columns
 from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline
 from gridtwin.model.generation import LOAD_ERROR_FRACTION, OUTPUT_SIGMAS, POWER_RESOLUTION_PU, sum_scheduled_generation
 from gridtwin.model.grid import Grid
@@ -113,7 +114,7 @@ def _test_bus(
 
 @compile_entry
 def label_generators(
-    monitored: MonitoredUnits, buses: RecordArray, cells: RecordArray, energized: RecordArray, rows: RecordArray
+    monitored: MonitoredUnits, buses: Columns, cells: RecordArray, energized: RecordArray, rows: RecordArray
 ) -> None:
     """Change the reported statuses in `rows`. `buses` is the table of the area's `Tables`, and `cells` of its state."""
     units, first = monitored.units, 0

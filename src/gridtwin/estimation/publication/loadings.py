@@ -17,7 +17,8 @@ class CurrentLoadings:
 
     def write_loadings(self, tables: Tables, tie_table: RecordArray, buses: RecordArray, branches: RecordArray) -> None:
         """Replace the loadings by apparent power in `branches`. A current is unknown if its voltage is."""
-        ends, cells = tables.ends.reshape(-1, 2)[self._rows].T, branches[self._rows]
+        cells, names = branches[self._rows], ("is_own", "bus", "far_bus", "tie_slot")
+        ends = {name: tables.ends[name].reshape(-1, 2)[self._rows].T for name in names}
         voltage = buses[np.where(ends["is_own"], ends["bus"], ends["far_bus"]), 0]
         # A tie's far voltage is the neighbour's, and about as certain as the near one.
         voltage_pu = voltage["value"].copy()

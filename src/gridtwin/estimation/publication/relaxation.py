@@ -11,6 +11,7 @@ import math
 import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray, Int64Array, RecordArray
+from gridtwin.columns import Columns
 from gridtwin.estimation.compilation import (
     compile_allocating,
     compile_entry,
@@ -237,7 +238,7 @@ class Relaxation(Struct):
 
 
 @compile_entry
-def _keep_earlier_relaxations(branches: RecordArray, was_relaxed: BoolArray) -> None:
+def _keep_earlier_relaxations(branches: Columns, was_relaxed: BoolArray) -> None:
     """If a restored branch is weak again, the others only seem weak in the solve with its equations."""
     has_earlier = False
     for index in range(len(branches)):
@@ -247,7 +248,7 @@ def _keep_earlier_relaxations(branches: RecordArray, was_relaxed: BoolArray) -> 
 
 
 @compile_entry
-def _restore_equations(branches: RecordArray, was_relaxed: BoolArray) -> None:
+def _restore_equations(branches: Columns, was_relaxed: BoolArray) -> None:
     for index in range(len(branches)):
         was_relaxed[index], branches[index].is_relaxed = branches[index].is_relaxed, False
 

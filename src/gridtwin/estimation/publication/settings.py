@@ -5,6 +5,7 @@ from dataclasses import replace
 import numpy as np
 
 from gridtwin.arrays import BoolArray, FloatArray, IndexArray, Int64Array, RecordArray
+from gridtwin.columns import Columns
 from gridtwin.estimation.compilation import compile_entry
 from gridtwin.estimation.measurements.settings import ReportedSettings
 from gridtwin.estimation.network.layout import Structure, Tables
@@ -72,7 +73,7 @@ def record_conflicts(rows: RecordArray, since_us: Int64Array, as_of_us: int) -> 
 
 
 class SettingLabeller:
-    def __init__(self, system: System, area: int, reports: ReportedSettings, buses: RecordArray) -> None:
+    def __init__(self, system: System, area: int, reports: ReportedSettings, buses: Columns) -> None:
         """`buses` is the table of the area's `Tables`."""
         self._grid, self._reports, self._buses = system.grid, reports, buses
         self._first_bus = int(system.partition.bus_start[area])

@@ -2,8 +2,6 @@
 
 from collections import OrderedDict
 
-import numpy as np
-
 from gridtwin.arrays import IndexArray
 from gridtwin.estimation.network.breakers import assign_modes
 from gridtwin.estimation.network.layout import BOTH_CLOSED, Structure, Tables
@@ -33,7 +31,7 @@ class StructureCache:
     def prepare_structures(self) -> None:
         """Build the structures that serve while every branch has a decided position. The tables do not change."""
         tables = self._tables
-        arrays = [array.view(np.uint8) for array in (tables.branches, tables.ends, tables.flow_source)]
+        arrays = tables.branches.buffer, tables.ends.buffer, tables.flow_source
         contents = [array.copy() for array in arrays]
         tables.branches["accepted"] = BOTH_CLOSED
         for is_isolated in (True, False):
