@@ -7,7 +7,7 @@ import enum
 import sys
 import types
 from collections.abc import Iterator
-from functools import cache
+from functools import cache, partial
 from typing import Any
 
 import llvmlite
@@ -65,7 +65,7 @@ def _describe_value(value: Any, names: tuple[str, ...], callees: list[Any]) -> o
 
     Of a module or class, only the attributes in `names` count.
     """
-    if isinstance(value, types.FunctionType) and isinstance(getattr(value, "__wrapped__", None), Dispatcher):
+    if isinstance(value, partial) and isinstance(getattr(value, "__wrapped__", None), Dispatcher):
         value = vars(value)["__wrapped__"]
     if isinstance(value, Dispatcher | _Intrinsic):
         value = value.py_func if isinstance(value, Dispatcher) else value._defn

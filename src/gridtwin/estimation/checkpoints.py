@@ -110,8 +110,9 @@ class Section(IntEnum):
 
 def encode_section(section: Section, payload: bytes) -> bytes:
     """Return the bytes to append to a checkpoint. An empty `payload` needs none."""
-    header = _SECTION_HEADER.pack(_SECTION_MARKER, section, len(payload))
-    return b"".join([header, payload, bytes(-len(payload) % 8)]) if payload else b""
+    if not payload:
+        return b""
+    return b"".join([_SECTION_HEADER.pack(_SECTION_MARKER, section, len(payload)), payload, bytes(-len(payload) % 8)])
 
 
 def read_section(checkpoint: bytes, section: Section) -> bytes:
@@ -229,8 +230,10 @@ class CheckpointCodec(Struct):
     def encode_checkpoint(self, history: AreaHistory, as_of_us: int) -> bytes:
         operations, settings, failures, openings = history
         has_report, rate, *counts = write_records(self, operations, failures, as_of_us)
-        buffers = self._breaker_records, self._bus_records, self._quantity_records
-        parts = [buffer[:count].tobytes() for buffer, count in zip(buffers, counts, strict=True) if count]
+        parts = []
+        if any(counts):
+            buffers = self._breaker_records, self._bus_records, self._quantity_records
+            parts = [buffer[:count].tobytes() for buffer, count in zip(buffers, counts, strict=True) if count]
         counts += [0, len(settings.changes)]
         if len(self._setting_keys):
             rows = (settings.positions != settings.model_positions).nonzero()[0]

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from functools import wraps
+from functools import partial, update_wrapper
 from typing import Any, TypeAlias, cast, get_args, get_origin
 
 import numba
@@ -13,8 +13,8 @@ from gridtwin.jit import Function, create_cached_kernel, create_call_type, recor
 Signatures: TypeAlias = dict[Any, tuple[Any, ...]]
 """The argument types of each Numba dispatcher."""
 _recordings: list[Signatures] = []
-_interpretations: list[None] = []
-_stages: set[Any] = set()
+_stages: dict[Any, tuple[partial[Any], Callable[..., Any]]] = {}
+"""For each stage's dispatcher: the object that Python calls, and the function that interprets the stage."""
 
 
 def _create_placeholder(annotation: Any) -> Any:
@@ -51,46 +51,42 @@ def load_kernel(kernel: Callable[..., Any], *arguments: Any) -> None:
 @contextmanager
 def interpret_stages() -> Iterator[None]:
     """Have Python execute the stages, so that a profiler or a test's patch sees the kernels that they call."""
-    _interpretations.append(None)
+    previous = {call: call.func for call, _ in _stages.values()}
+    for call, interpret in _stages.values():
+        _redirect_calls(call, interpret)
     try:
         yield
     finally:
-        _interpretations.pop()
+        for call, target in previous.items():
+            _redirect_calls(call, target)
 
 
 def is_stage(kernel: Any) -> bool:
     return kernel in _stages
 
 
-def _compile_cached(function: Function, is_interpretable: bool = False, **options: bool) -> Function:
+def _redirect_calls(call: partial[Any], target: Callable[..., Any]) -> None:
+    """A `partial` forwards a call without the interpreter's frame that a function would need."""
+    cast(Any, call).__setstate__((target, (), None, vars(call)))
+
+
+def _compile_cached(function: Function, **options: bool) -> Function:
     """Compile `function` for the argument types of its first call from Python, which every later one must repeat."""
     kernel = create_cached_kernel(function, no_cfunc_wrapper=True, **options)
-    interpretations = _interpretations if is_interpretable else []
-
-    target: Callable[..., Any]
 
     def call_first(*arguments: Any) -> Any:
-        nonlocal target
         signature = tuple(map(numba.typeof, arguments))
         if _recordings and (placeholder := _create_placeholder(function.__annotations__["return"])) is not Ellipsis:
             _recordings[-1][kernel] = signature
             return placeholder
         # Dispatch on record arrays takes several times as long as a call of the compiled function.
-        target = kernel.compile(signature)
-        return target(*arguments)
+        _redirect_calls(call, kernel.compile(signature))
+        return call(*arguments)
 
-    target = call_first
-
-    @wraps(kernel, updated=())
-    def call_kernel(*arguments: Any) -> Any:
-        if not interpretations:
-            return target(*arguments)
-        if _recordings:
-            _recordings[-1][kernel] = tuple(map(numba.typeof, arguments))
-        return function(*arguments)
-
-    vars(call_kernel)["_numba_type_"] = create_call_type(kernel)
-    return cast(Function, call_kernel)
+    call = partial(call_first)
+    update_wrapper(call, kernel, updated=())
+    vars(call)["_numba_type_"] = create_call_type(kernel)
+    return cast(Function, call)
 
 
 def compile_stage(function: Function) -> Function:
@@ -99,8 +95,15 @@ def compile_stage(function: Function) -> Function:
     Unless it returns an array, it omits reference counting, which allocates a header for each array that Python passes.
     """
     returns_array = _create_placeholder(function.__annotations__["return"]) is Ellipsis
-    call_stage = _compile_cached(function, True, _nrt=returns_array)
-    _stages.add(vars(call_stage)["__wrapped__"])
+    call_stage = _compile_cached(function, _nrt=returns_array)
+    kernel = vars(call_stage)["__wrapped__"]
+
+    def interpret(*arguments: Any) -> Any:
+        if _recordings:
+            _recordings[-1][kernel] = tuple(map(numba.typeof, arguments))
+        return function(*arguments)
+
+    _stages[kernel] = cast(partial[Any], call_stage), interpret
     return call_stage
 
 

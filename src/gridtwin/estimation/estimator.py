@@ -186,6 +186,7 @@ class Estimator:
         blocks = {area.index: area.block for area in areas}
         budget = Budget(0 if is_live else self.max_offline_solve_count)
         preloaded, self._preloaded = self._preloaded, {}
+        frames = frames if is_live else _normalize_frames(areas, frames)
         for _ in () if is_live else areas:  # Live, a restoration crosses one area in each attempt.
             if not sum(a.spread_restorations(frames.get(a.index), int(as_of_us), self._tie_table) for a in areas):
                 break

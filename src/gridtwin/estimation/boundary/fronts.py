@@ -22,6 +22,7 @@ from gridtwin.estimation.solver.tiles import (
     load_tile,
     negate_tile,
     solve_triangle,
+    store_negated_products,
     store_tile,
     subtract_product,
     subtract_transposed_product,
@@ -35,7 +36,7 @@ UNIT_ROUNDOFF = 2.0**-53
 
 def _compute_stride(size: int) -> int:
     """Return a row's length: an odd number of cache lines, so that a column uses all sets of the cache."""
-    return TILE_SIZE * (-(-(size + SIDE_COUNT) // TILE_SIZE) | 1)
+    return TILE_SIZE * (_count_tiles(size + SIDE_COUNT) | 1)
 
 
 @define_struct
@@ -45,7 +46,7 @@ class Workspace(Struct):
     sides: FloatArray
     """Shape (unknowns, SIDE_COUNT)."""
     strip: FloatArray
-    """TILE_SIZE rows, or as many columns."""
+    """TILE_SIZE rows, or two strips of as many columns."""
     solution: FloatArray
     """Shape (unknowns, TILE_SIZE), with a column for each side."""
     multipliers: FloatArray
@@ -55,7 +56,7 @@ class Workspace(Struct):
     def __init__(self, size: int) -> None:
         stride = _compute_stride(size + TILE_SIZE)
         self.sides, self.solution = allocate_aligned(stride, SIDE_COUNT), allocate_aligned(stride, TILE_SIZE)
-        self.strip = allocate_aligned(stride * TILE_SIZE)
+        self.strip = allocate_aligned(2 * stride * TILE_SIZE)
         self.multipliers, self.covariance = allocate_aligned(stride * stride), allocate_aligned(stride * stride)
 
 
@@ -84,6 +85,11 @@ class Front(Struct):
         )
         self.panel, self.inverses = allocate_aligned(self.retained_start * self.stride), np.zeros(self.retained_start)
         self.prescribed = np.zeros((eliminated_count, SIDE_COUNT))
+
+
+@compile_inline
+def _count_tiles(size: int) -> int:
+    return -(-size // TILE_SIZE)
 
 
 @compile_inline
@@ -212,11 +218,8 @@ def eliminate_front(
 
     retained = stop - start
     for first in range(start, stop, TILE_SIZE):
-        for column in range(first, stop + SIDE_COUNT, TILE_SIZE):
-            tile = subtract_transposed_product(
-                create_zero_tile(), (panel, first, stride), (panel, column, stride), count
-            )
-            store_tile(strip, column, stride, tile)
+        rows, tile_count = (panel, first, stride), _count_tiles(stop + SIDE_COUNT - first)
+        store_negated_products(rows, rows, TILE_SIZE, count, (strip, first, stride), tile_count)
         left_row = _add_rows(left, front.left_columns, left_row, (first, first + TILE_SIZE), strip, stride)
         right_row = _add_rows(right, front.right_columns, right_row, (first, first + TILE_SIZE), strip, stride)
         for row in range(first, min(first + TILE_SIZE, stop)):
@@ -316,15 +319,14 @@ def _complete_covariance(front: Front, result: FloatArray, workspace: Workspace)
         store_lanes(covariance, (row * stride + stop >> 3 << 1) + 1, broadcast_value(0.0))
         _copy_items(result, _locate_row(stop - start, row - start), covariance, row * (stride + 1), stop - row)
     _solve_multipliers(front, strip, multipliers)
-    for column in range(start, stop, TILE_SIZE):
-        _load_symmetric_columns(front, covariance, column, strip)
+    for column in range(start, stop, 2 * TILE_SIZE):
+        tile_count, gap = min(_count_tiles(stop - column), 2), TILE_SIZE * stride
+        for index in range(tile_count):
+            _load_symmetric_columns(front, covariance, column + TILE_SIZE * index, strip[index * gap :])
         for first in range(0, start, TILE_SIZE):
-            factors, known = (
-                (multipliers, first * stride + TILE_SIZE * start, TILE_SIZE),
-                (strip, TILE_SIZE * start, TILE_SIZE),
-            )
-            tile = subtract_transposed_product(create_zero_tile(), factors, known, stop - start)
-            store_tile(covariance, first * stride + column, stride, tile)
+            factors = multipliers, first * stride + TILE_SIZE * start, TILE_SIZE
+            known, target = (strip, TILE_SIZE * start, TILE_SIZE), (covariance, first * stride + column, stride)
+            store_negated_products(factors, known, gap, stop - start, target, tile_count)
     for column in range(0, start, TILE_SIZE):
         for first in range(start, stop, TILE_SIZE):
             tile = transpose_tile(load_tile(covariance, column * stride + first, stride))

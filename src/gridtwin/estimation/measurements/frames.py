@@ -1,7 +1,5 @@
 """Checks a frame before kernels read it."""
 
-from typing import Any
-
 import numpy as np
 
 from gridtwin.arrays import RecordArray
@@ -10,6 +8,7 @@ from gridtwin.estimation.compilation import compile_entry
 from gridtwin.model.frame import BREAKER_EVIDENCE_DTYPE, EXCLUDED_DTYPE, NO_AGE_US, QUANTITY_DTYPE, Frame
 
 _DTYPES = QUANTITY_DTYPE, BREAKER_EVIDENCE_DTYPE, EXCLUDED_DTYPE, np.dtype(np.int32)
+_STRIDES = tuple((dtype.itemsize,) for dtype in _DTYPES)
 
 
 def normalize_frame(frame: Frame | None, area: int, counts: tuple[int, int, int], sensors: range) -> Frame:
@@ -24,13 +23,20 @@ def normalize_frame(frame: Frame | None, area: int, counts: tuple[int, int, int]
             np.zeros(0, EXCLUDED_DTYPE),
             np.full(counts[2], NO_AGE_US, np.int32),
         )
-    lengths = (len(frame.quantities), len(frame.breakers), len(frame.gateway_age_us))
+    quantities, breakers, excluded, ages_us = tables = (
+        frame.quantities,
+        frame.breakers,
+        frame.excluded,
+        frame.gateway_age_us,
+    )
+    lengths = len(quantities), len(breakers), len(ages_us)
     if lengths != counts:
         raise InvalidInputError(
             f"the frame of {area=} has {lengths} quantities, breakers and gateways; expected {counts}"
         )
-    tables = frame.quantities, frame.breakers, frame.excluded, frame.gateway_age_us
-    if not all(map(_is_normal, tables, _DTYPES)):
+    # Tuples compare identical items without a call.
+    has_dtypes = (quantities.dtype, breakers.dtype, excluded.dtype, ages_us.dtype) == _DTYPES
+    if not (has_dtypes and (quantities.strides, breakers.strides, excluded.strides, ages_us.strides) == _STRIDES):
         for table, dtype in zip(tables, _DTYPES, strict=True):
             if table.ndim != 1 or table.dtype.names != dtype.names:  # NumPy converts fields by position.
                 raise InvalidInputError(
@@ -43,10 +49,6 @@ def normalize_frame(frame: Frame | None, area: int, counts: tuple[int, int, int]
             f"the frame of {area=} excludes sensor_index={frame.excluded['sensor_index']}; expected {sensors}"
         )
     return frame
-
-
-def _is_normal(table: RecordArray, dtype: np.dtype[Any]) -> bool:
-    return table.dtype is dtype and table.strides == (dtype.itemsize,)
 
 
 @compile_entry

@@ -108,9 +108,11 @@ def _update_trends(tables: Tables, interval_factor: float, decay: float, rate: f
         row, trend, estimate = rows[index], trends[index], read_item(estimates, index)
         sigma, is_known, is_angle = np.float64(trend.sensor_sigma), is_determined(row), trend.kind == ANGLE_TREND
         change, trend.previous = estimate - trend.previous, estimate if is_known else math.nan
-        limit = limit_factor * (100 * row.variance if sigma == 0 else (REPORTED_CHANGE_SIGMAS * sigma) ** 2)
-        change, limit = wrap_angle(change) if is_angle else change, MAX_ANGLE_CHANGE_RAD**2 if is_angle else limit
-        trend.deviation = trend.deviation + change if (change**2 <= limit) & is_known & (decay < 1) else 0.0
+        own_limit, sensor_limit, wrapped = 100 * row.variance, (REPORTED_CHANGE_SIGMAS * sigma) ** 2, wrap_angle(change)
+        limit = MAX_ANGLE_CHANGE_RAD**2 if is_angle else limit_factor * (own_limit if sigma == 0 else sensor_limit)
+        change = wrapped if is_angle else change
+        deviation = trend.deviation + change
+        trend.deviation = deviation if (change * change <= limit) & is_known & (decay < 1) else 0.0
     for index in range(2 * tables.current_start):
         trend, variance, kind = trends[index], rows[index].variance, trends[index].kind
         square = interval_factor * np.float64(trend.deviation) ** 2

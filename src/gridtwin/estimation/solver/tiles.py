@@ -8,14 +8,18 @@ import math
 from collections.abc import Callable
 from typing import Any, NewType, TypeAlias, cast
 
+import numba
 import numpy as np
 from llvmlite import ir
 from numba import extending, types
+from numba.core.codegen import get_host_cpu_features
 
 from gridtwin.arrays import FloatArray
 from gridtwin.estimation.compilation import compile_inline
 
 TILE_SIZE = 8
+HAS_WIDE_REGISTERS = "+avx512f" in (numba.config.CPU_FEATURES or get_host_cpu_features())
+"""Whether two tiles fit in the registers."""
 Tile = NewType("Tile", object)
 Strip: TypeAlias = tuple[FloatArray, int, int]
 """An array, the offset of a row of TILE_SIZE doubles in it, and the stride to the next row."""
@@ -169,6 +173,23 @@ def subtract_transposed_product(tile: Tile, left: Strip, right: Strip, row_count
     for row in range(row_count):
         tile = subtract_outer_product(tile, left[0], left[1] + row * left[2], 1, right[0], right[1] + row * right[2])
     return tile
+
+
+@compile_inline
+def store_negated_products(left: Strip, right: Strip, gap: int, row_count: int, target: Strip, count: int) -> None:
+    """Write -`left`' R to `count` adjacent tiles of `target`, for the strips R that start `gap` apart at `right`."""
+    (array, offset, stride), (output, first, output_stride) = right, target
+    for index in range(0, count - 1 if HAS_WIDE_REGISTERS else 0, 2):  # Two tiles share the loads of `left`.
+        low = high = create_zero_tile()
+        for row in range(row_count):
+            column, line = left[1] + row * left[2], offset + index * gap + row * stride
+            low = subtract_outer_product(low, left[0], column, 1, array, line)
+            high = subtract_outer_product(high, left[0], column, 1, array, line + gap)
+        store_tile(output, first + TILE_SIZE * index, output_stride, low)
+        store_tile(output, first + TILE_SIZE * (index + 1), output_stride, high)
+    for index in range(count & ~1 if HAS_WIDE_REGISTERS else 0, count):
+        tile = subtract_transposed_product(create_zero_tile(), left, (array, offset + index * gap, stride), row_count)
+        store_tile(output, first + TILE_SIZE * index, output_stride, tile)
 
 
 @compile_inline
