@@ -212,7 +212,7 @@ def parse_options():
     parser.add_argument("--worker-count", type=int, default=8)
     parser.add_argument("--attempt-count", type=int)
     parser.add_argument("--profile", type=int, default=0, help="the number of functions to list")
-    parser.add_argument("--interpret", action="store_true", help="lets --profile list the kernels inside the stages")
+    parser.add_argument("--interpret", action="store_true", help="lets --profile list the kernels")
     parser.add_argument("--digests", type=Path, help="a file for each attempt's digests of states and checkpoints")
     parser.add_argument("--save", type=Path, help="a .npy file for the values of every tenth attempt")
     parser.add_argument("--compare", type=Path, help="a file from --save")

@@ -13,8 +13,10 @@ from gridtwin.jit import Function, create_cached_kernel, create_call_type, recor
 Signatures: TypeAlias = dict[Any, tuple[Any, ...]]
 """The argument types of each Numba dispatcher."""
 _recordings: list[Signatures] = []
-_stages: dict[Any, tuple[partial[Any], Callable[..., Any]]] = {}
-"""For each stage's dispatcher: the object that Python calls, and the function that interprets the stage."""
+_calls: list[partial[Any]] = []
+"""Python calls each kernel through one of these."""
+_stages: dict[Any, Callable[..., Any]] = {}
+"""The function that interprets each stage, by its dispatcher."""
 
 
 def _create_placeholder(annotation: Any) -> Any:
@@ -51,14 +53,19 @@ def load_kernel(kernel: Callable[..., Any], *arguments: Any) -> None:
 @contextmanager
 def interpret_stages() -> Iterator[None]:
     """Have Python execute the stages, so that a profiler or a test's patch sees the kernels that they call."""
-    previous = {call: call.func for call, _ in _stages.values()}
-    for call, interpret in _stages.values():
-        _redirect_calls(call, interpret)
+    previous = {call: call.func for call in _calls}
+    for call, target in previous.items():
+        _redirect_calls(call, _stages.get(vars(call)["__wrapped__"]) or partial(_call_visibly, target))
     try:
         yield
     finally:
         for call, target in previous.items():
             _redirect_calls(call, target)
+
+
+def _call_visibly(kernel: Callable[..., Any], *arguments: Any) -> Any:
+    """A profiler sees only the calls that the interpreter makes."""
+    return kernel(*arguments)
 
 
 def is_stage(kernel: Any) -> bool:
@@ -86,6 +93,7 @@ def _compile_cached(function: Function, **options: bool) -> Function:
     call = partial(call_first)
     update_wrapper(call, kernel, updated=())
     vars(call)["_numba_type_"] = create_call_type(kernel)
+    _calls.append(call)
     return cast(Function, call)
 
 
@@ -103,7 +111,7 @@ def compile_stage(function: Function) -> Function:
             _recordings[-1][kernel] = tuple(map(numba.typeof, arguments))
         return function(*arguments)
 
-    _stages[kernel] = cast(partial[Any], call_stage), interpret
+    _stages[kernel] = interpret
     return call_stage
 
 

@@ -187,6 +187,6 @@ class GridSummary:
 
 def _read_rows(payload: memoryview, table: RecordArray, rows: IndexArray) -> memoryview:
     """Copy the start of `payload` into `table[rows]`, for increasing `rows`, and return the rest."""
-    is_range = len(rows) > 0 and rows[-1] - rows[0] + 1 == len(rows)
-    table[slice(rows[0], rows[-1] + 1) if is_range else rows] = np.frombuffer(payload, table.dtype, len(rows))
+    is_range = len(rows) > 0 and (stop := rows.item(-1) + 1) - (start := rows.item(0)) == len(rows)
+    table[slice(start, stop) if is_range else rows] = np.frombuffer(payload, table.dtype, len(rows))
     return payload[len(rows) * table.itemsize :]
