@@ -59,6 +59,31 @@ def test_a_kernel_changes_columns_as_it_changes_records(length, is_shared):
     assert first.copy_records().tolist() == expected.tolist()
 
 
+@numba.njit
+def rotate_rows(table):
+    count = 0
+    for row in table:
+        row.inner.phasor, row.phasor = 1j * row.phasor, row.inner.phasor + count
+        count += 1
+    return count
+
+
+@pytest.mark.parametrize("length", [0, 1, 65])
+def test_a_kernel_iterates_over_columns_with_complex_and_nested_fields_as_over_records(length):
+    expected = np.zeros(length, np.dtype([("flag", "?"), ("inner", [("phasor", "c8")]), ("phasor", "c16")], align=True))
+    expected["phasor"], expected["inner"]["phasor"] = np.arange(length) + 2j, -np.arange(length)
+    table = Columns.from_records(expected)
+    assert rotate_rows(table) == rotate_rows(expected) == length
+    assert table.copy_records().tolist() == expected.tolist()
+
+
+def test_selected_rows_are_a_copy_that_refuses_writes():
+    table = create_table(10, 1)
+    assert table[2::3]["value"].tolist() == table["value"][2::3].tolist()
+    with pytest.raises(ValueError, match="read-only"):
+        table[:5]["value"] = 1.0
+
+
 def test_a_struct_refuses_columns_of_another_dtype():
     pair = TablePair(create_table(3, 1), create_table(3, 2))
     with pytest.raises(TypeError, match=r"TablePair\.first"):

@@ -36,7 +36,7 @@ def _list_offsets(dtype: np.dtype[np.void]) -> dict[str, int]:
 class Columns:
     """Zeros with the fields of `dtype`.
 
-    Python takes a column, as in `table["weight"][index]`; any other key gives a read-only copy of those rows as records.
+    Python takes a column, as in `table["weight"][index]`; another key gives a read-only copy of its rows as records.
     A kernel iterates, or takes a row, as in `table[index].weight`, and its index must not be negative.
     """
 

@@ -252,8 +252,6 @@ class Area:
             self._checkpoints.continue_facts(*self._adopted, frame.quantities, as_of_us)
             self._adopted = None
         self.loader.load_frame(frame, as_of_us, tie_table, has_new_setting)
-        if is_live:  # No search changes the tables before `describe_topology`, and they are in the processor's cache.
-            self.component_count = topology.find_components(self.context)
 
     def _record_generator_starts(self) -> None:
         self.context.operations.record_generator_starts(self._setting_changes.list_generator_changes(is_start=True))
@@ -321,18 +319,19 @@ class Area:
 
     def describe_topology(self, tie_table: RecordArray) -> bytes:
         """Describe the area's ties to the other areas, and return its components (COMPONENT_DTYPE)."""
-        if not self.inputs.is_live:
-            self.component_count = topology.find_components(self.context)
+        self.component_count = topology.find_components(self.context)
         ties.describe_tie_ends(self.tables, self.loader.is_estimated, False, tie_table)
         status, inputs = self._states.gateways.status, self.inputs
         describe_paths(self.final_checks, self._frame.breakers, status, inputs.gateway_age_us, inputs.is_live)
         components = self.context.components[: self.component_count]
         if self._has_settings and (stops := self._setting_changes.list_generator_changes(is_start=False)):
             islands.exclude_stopped_sources(self.tables, components, np.array(stops), self.inputs.as_of_us)
+        return components.tobytes()
+
+    def announce_wakes(self, tie_table: RecordArray) -> None:
         if woken_areas := self.explainer.woken_areas:
             tie_table["flags"][self._tie_slots[np.isin(self._far_areas, list(woken_areas))]] |= layout.TIE_WAKES
             self.explainer.woken_areas = frozenset()
-        return components.tobytes()
 
     def apply_topology(
         self,

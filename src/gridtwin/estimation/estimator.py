@@ -75,6 +75,7 @@ class Estimator:
         self._solver = create_solver(boundary)
         self._areas: dict[int, Area] = {}
         self._preloaded: dict[int, Frame] = {}
+        self._components: dict[int, bytes] = {}
         self._checkpoints: dict[int, bytes] = {}
         """A live attempt encodes each while the area's tables are in the processor's cache."""
         self._idle = IdleStates(self._builder.max_reading_age_us)
@@ -145,8 +146,16 @@ class Estimator:
         if self._searches is not None:
             self._searches.close_requests()
         for index, frame in () if self._idle.is_idle else frames.items():
-            self.get_area(index).load_frame(frame, int(as_of_us), self._tie_table, True)
+            self._load_frame(self.get_area(index), frame, int(as_of_us), True)
             self._preloaded[index] = frame
+
+    def _load_frame(self, area: Area, frame: Frame | None, as_of_us: int, is_live: bool) -> None:
+        area.load_frame(frame, as_of_us, self._tie_table, is_live)
+        if is_live:  # No search changes the tables before the exchange, and they are in the processor's cache.
+            self._describe_topology(area)
+
+    def _describe_topology(self, area: Area) -> None:
+        self._components[area.index] = area.describe_topology(self._grid.next_tie_table)
 
     async def estimate(
         self,
@@ -186,13 +195,13 @@ class Estimator:
         blocks = {area.index: area.block for area in areas}
         budget = Budget(0 if is_live else self.max_offline_solve_count)
         preloaded, self._preloaded = self._preloaded, {}
-        frames = frames if is_live else _normalize_frames(areas, frames)
+        frames = frames if is_live else _normalize_frames(areas, frames)  # They are read twice.
         for _ in () if is_live else areas:  # Live, a restoration crosses one area in each attempt.
             if not sum(a.spread_restorations(frames.get(a.index), int(as_of_us), self._tie_table) for a in areas):
                 break
         for area in areas:
             if area.index not in preloaded or preloaded[area.index] is not frames.get(area.index):
-                area.load_frame(frames.get(area.index), int(as_of_us), self._tie_table, is_live)
+                self._load_frame(area, frames.get(area.index), int(as_of_us), is_live)
             if area.is_cold:
                 await asyncio.sleep(0)
         searches, workers = SearchScheduler(self._regions, attempt, areas), list(self._grid.worker_areas)
@@ -346,7 +355,12 @@ class Estimator:
         """Agree on ties, islands, angle references and the boundary's base; return the function that applies them."""
         tie_table, slots, components, summaries = self._tie_table, self._grid.slots, [], []
         for area in areas:
-            components.append(area.describe_topology(tie_table))
+            if not area.inputs.is_live:
+                self._describe_topology(area)
+        self._grid.adopt_tie_ends(attempt.worker_index)
+        for area in areas:
+            area.announce_wakes(tie_table)
+            components.append(self._components[area.index])
             summaries.append(area.encode_summary(Change.NONE))
         requests, islands, first_islands = await self._grid.exchange_topology(
             attempt, round_index, b"".join(summaries), self._create_request(), b"".join(components)

@@ -233,7 +233,7 @@ def eliminate_front(
 
 @compile_helper
 def _substitute_backward(front: Front, strip: FloatArray, first_stop: int, row_stop: int) -> None:
-    """Solve for the rows of `strip` before `first_stop`, which hold their right-hand sides, from those up to `row_stop`."""
+    """Replace the right-hand sides in `strip[:first_stop]` by solutions. The later rows to `row_stop` are known."""
     panel, stride = front.panel, front.stride
     for first in range(first_stop - TILE_SIZE, -1, -TILE_SIZE):
         known, tile = first + TILE_SIZE, load_tile(strip, TILE_SIZE * first, TILE_SIZE)

@@ -75,6 +75,8 @@ class GridSummary:
         slot_count, empty = len(boundary.slot_area), np.zeros(0, np.int32)
         self.areas = np.zeros(boundary.area_count, SUMMARY_DTYPE)
         self.tie_table = np.zeros(slot_count, TIE_END_DTYPE)
+        self.next_tie_table = np.zeros(slot_count, TIE_END_DTYPE)
+        """The ends as the areas describe them while others, which read `tie_table`, are still loading."""
         self.base = np.zeros((len(boundary.bus_index), 2))
         """The boundary voltages from which all areas count their unknowns."""
         self.slots: ties.SlotDecisions = np.zeros(slot_count, np.uint8), np.zeros(slot_count, np.int32)
@@ -119,6 +121,9 @@ class GridSummary:
             _find_indices(is_crossing[boundary.tie_slots[:, 0]]),
             _find_indices(~(is_own | is_crossing)),
         )
+
+    def adopt_tie_ends(self, worker_index: int) -> None:
+        ties.copy_descriptions(self.next_tie_table, self._assignment.worker_slots[worker_index], self.tie_table)
 
     async def exchange_topology(
         self, attempt: Attempt, round_index: int, summaries: bytes, request: bytes, components: bytes

@@ -18,6 +18,7 @@ from gridtwin.estimation.parameters import (
     QUIET_RESIDUAL_SIGMAS,
     SCREENING_DAMPING,
     SCREENING_TOLERANCE_SIGMAS,
+    SEARCH_SIGMAS,
     URGENT_SIGMAS,
 )
 from gridtwin.estimation.solver import convergence, sparse, starts
@@ -124,6 +125,11 @@ class Screening:
         breakers.assign_modes(tables, True)
         self._structure = structure = self._get_structure()
         islands.summarize_components(tables, self._components)
+        if is_flat and starts.follow_measured_flows(tables):
+            # That saves half of the iterations. A faulty reading may have spoilt it, so only a close fit counts.
+            self._error, residual = _iterate_solves(tables, structure)
+            if self._error < SCREENING_TOLERANCE_SIGMAS and residual < SEARCH_SIGMAS:
+                return residual
         islands.repair_start(tables, is_flat)
         if is_flat:
             starts.spread_phase_shifts(tables)

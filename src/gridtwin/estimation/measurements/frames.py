@@ -1,5 +1,7 @@
 """Checks a frame before kernels read it."""
 
+import operator
+
 import numpy as np
 
 from gridtwin.arrays import RecordArray
@@ -34,8 +36,7 @@ def normalize_frame(frame: Frame | None, area: int, counts: tuple[int, int, int]
         raise InvalidInputError(
             f"the frame of {area=} has {lengths} quantities, breakers and gateways; expected {counts}"
         )
-    # Tuples compare identical items without a call.
-    has_dtypes = (quantities.dtype, breakers.dtype, excluded.dtype, ages_us.dtype) == _DTYPES
+    has_dtypes = all(map(operator.is_, (quantities.dtype, breakers.dtype, excluded.dtype, ages_us.dtype), _DTYPES))
     if not (has_dtypes and (quantities.strides, breakers.strides, excluded.strides, ages_us.strides) == _STRIDES):
         for table, dtype in zip(tables, _DTYPES, strict=True):
             if table.ndim != 1 or table.dtype.names != dtype.names:  # NumPy converts fields by position.

@@ -106,6 +106,14 @@ def describe_tie_ends(tables: Tables, is_estimated: bool, is_global: bool, tie_t
                 record.flags |= TIE_P_BALANCED << part
 
 
+@compile_entry
+def copy_descriptions(source: RecordArray, slots: IndexArray, target: RecordArray) -> None:
+    """Copy the fields that `describe_tie_ends` writes."""
+    for slot in slots:
+        source[slot].supply_time_ms = target[slot].supply_time_ms
+        target[slot] = source[slot]
+
+
 @compile_helper
 def get_recorded_flow(record: RecordArray, change_age_us: int) -> Flow:
     """Return a tie end's flow, which is undetermined if it rests on readings from before a breaker operated."""
