@@ -8,7 +8,7 @@ import numpy as np
 from gridtwin.estimation.compilation import compile_allocating, compile_entry, compile_helper, widen_integer
 from gridtwin.estimation.measurements.readings import is_usable
 from gridtwin.estimation.network.layout import MODE_SERIES, MODE_SHORT, Tables
-from gridtwin.estimation.network.physics import wrap_angle
+from gridtwin.estimation.network.physics import compute_square, wrap_angle
 from gridtwin.estimation.parameters import MAX_START_FLOW_PU, MAX_SUSCEPTANCE_PU, MIN_MEASURED_SHARE
 
 MAX_START_DEVIATION_PU = 0.2
@@ -52,7 +52,9 @@ def _predict_voltage_ratio(tables: Tables, index: int) -> complex:
         p, q = tables.rows[2 * (tables.flow_start + read_index)], tables.rows[2 * (tables.flow_start + read_index) + 1]
         if is_usable(p) and is_usable(q):
             flow = complex(p.measured, q.measured)
-            flow = flow if read_index == index else tables.branches[index // 2].total_shunt * magnitude**2 - flow
+            if read_index != index:
+                branch = tables.branches[index // 2]
+                flow = branch.total_shunt * magnitude**2 + branch.impedance * compute_square(flow) / magnitude**2 - flow
             return complex(end.drop_offset + end.drop_slope * flow.conjugate() / magnitude**2)
     return complex(math.nan)
 
