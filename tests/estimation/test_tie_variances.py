@@ -15,7 +15,7 @@ def test_an_observed_flow_that_only_the_regularization_bounds_has_the_variance_o
     timeline.advance(0.5)
     tables = timeline.estimator.get_area(0).tables
     end = int(tables.tie_ends[0])
-    records = {name: getattr(tables, name).view(np.recarray) for name in ("ends", "buses")}
+    records = {name: getattr(tables, name).copy_records().view(np.recarray) for name in ("ends", "buses")}
     records |= {name: getattr(tables, name).copy_records().view(np.recarray) for name in ("rows", "doubts")}
     rows = records["rows"].reshape(-1, 2)[tables.flow_start + end]
     rows["variance"], rows["excess"], rows["weight"] = 0.0, 5000.0, 4.0

@@ -36,7 +36,7 @@ UNIT_ROUNDOFF = 2.0**-53
 
 def _compute_stride(size: int) -> int:
     """Return a row's length: an odd number of cache lines, so that a column uses all sets of the cache."""
-    return TILE_SIZE * (_count_tiles(size + SIDE_COUNT) | 1)
+    return TILE_SIZE * (math.ceil((size + SIDE_COUNT) / TILE_SIZE) | 1)
 
 
 @define_struct
