@@ -24,3 +24,6 @@ requires an old breaker in the same area.
 - An inferred, `critical` energization has the age of the readings nearby. Under slow scans it is now withheld for the one version in which that age passes 5 s, as it already was beside an old position.
 
 **Tests.** `tests/estimation/test_border_paths.py` runs a sensorless feeder in 1, 2, 3, 5 and 10 areas. Nine of its 25 cases fail without the change.
+
+**Cost.** On 4,000 fully metered buses in 32 areas, with the tables in the processor's cache, describing an area takes 3 µs, and joining all 514 tie ends 2 µs.
+The exchange of topology grows by 16 bytes for each tie end. Neither was measured on a cluster.
