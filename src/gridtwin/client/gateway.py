@@ -28,7 +28,7 @@ from gridtwin.client.gateway_link import SslContextSource
 from gridtwin.client.gateway_pair import PairedDelivery
 from gridtwin.client.gateway_readings import ReadingBuffer
 from gridtwin.client.gateway_sensors import SensorTableKeeper
-from gridtwin.client.gateway_ticker import TICK_INTERVAL_S, Ticker, get_ticker
+from gridtwin.client.gateway_ticker import TICK_INTERVAL_S
 from gridtwin.client.periodic import call_at_next_period
 from gridtwin.client.spool import Spool
 from gridtwin.client.spool_metadata import MetadataWriter
@@ -142,8 +142,7 @@ class GatewayClient:
                 self._repetition_file.restore_repetitions(self._buffer)
         self._flush_timer: asyncio.TimerHandle | None = None
         self._start_s = 0.0
-        self._ticker: Ticker | None = None
-        self._is_closed = False
+        self._is_started = self._is_closed = False
         self._wrong_judges: list[ClockJudge] = []
         """Those that found the clock wrong at the last flush."""
         self._claims_time = flush_interval_s is not None
@@ -249,9 +248,10 @@ class GatewayClient:
         """Connect in the background, now and after every failure."""
         self._check_open()
         loop = asyncio.get_running_loop()
-        if self._ticker is None:
-            self._ticker = get_ticker(loop)
-            self._ticker.receivers.add(self._delivery)
+        if not self._is_started:
+            self._is_started = True
+            for timer in self._delivery.timers:
+                timer.start()
             if self._flush_interval_s is not None:
                 self._start_s = loop.time()
                 self._flush_timer = loop.call_later(self._flush_interval_s, self._flush_periodically)
@@ -406,8 +406,8 @@ class GatewayClient:
                 await asyncio.sleep(TICK_INTERVAL_S)
         finally:
             delivery.close_links()
-            if self._ticker is not None:
-                self._ticker.receivers.discard(delivery)
+            for timer in delivery.timers:
+                timer.stop()
             await self._close_spool()
 
     def _stop_reporting(self) -> None:
@@ -467,7 +467,7 @@ class GatewayClient:
         return clock.time_us
 
     def _announce_gap(self) -> None:
-        if self._on_gap is not None and self._ticker is not None and not self._is_closed:
+        if self._on_gap is not None and self._is_started and not self._is_closed:
             asyncio.get_running_loop().call_soon(self._on_gap)
 
     def _open_gap(self, end_us: int) -> None:

@@ -100,7 +100,7 @@ class Channel:
         return bool(self.in_flight)
 
     def request_tick(self) -> None:
-        self.delivery.next_tick_s = 0.0
+        self.delivery.request_tick()
 
     def is_prompt(self) -> bool:
         return self.lag_s < MAX_PROMPT_LAG_S and self._queue_delay_s < MAX_PROMPT_QUEUE_DELAY_S

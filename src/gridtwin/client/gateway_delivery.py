@@ -9,12 +9,13 @@ from dataclasses import dataclass
 import structlog
 
 from gridtwin.client.gateway_addresses import AddressBook
-from gridtwin.client.gateway_channel import MAX_LIVE_AGE_S, SPOOL_DELAY_S, Item, LiveChannel, Receipt
+from gridtwin.client.gateway_channel import LIVE_TIMEOUT_S, MAX_LIVE_AGE_S, SPOOL_DELAY_S, Item, LiveChannel, Receipt
 from gridtwin.client.gateway_clock import ClockJudge
 from gridtwin.client.gateway_clock_verdicts import ClockStamp
 from gridtwin.client.gateway_cold_segments import ColdSegments
 from gridtwin.client.gateway_link import SslContextSource
 from gridtwin.client.gateway_replay import BacklogSource, ReplayChannel
+from gridtwin.client.gateway_ticker import TickTimer
 from gridtwin.client.gateway_translation import Translation
 from gridtwin.client.spool import Location, Spool
 from gridtwin.client.spool_metadata import SENSOR_TABLE_KEY, MetadataWriter
@@ -26,6 +27,8 @@ from gridtwin.protocol.batch import HEADER_SIZE, READING_SIZE, Batch
 __all__ = ["BacklogSource", "Callbacks", "Delivery"]
 
 MAX_REACHABLE_SILENCE_S = 2.0
+MAX_IDLE_S = 0.5
+"""With LIVE_TIMEOUT_S, it bounds the delay of a sample of the cluster clock."""
 MAX_SOURCE_LEAD_BYTES = 8 << 20
 """A backlog source is not read while a reachable partner has this much in memory."""
 
@@ -60,8 +63,11 @@ class Delivery:
         self.restore_id = ""
         """Of the first Welcome. Without a sensor table, only this shows a node that the wire indices are its own."""
         self._addresses = addresses
-        self.next_tick_s = 0.0
-        """Before this time `handle_tick` has nothing urgent to do."""
+        self._timer = TickTimer(self._handle_tick)
+        self.timers = [self._timer]
+        """The owner starts and stops them."""
+        self._idle_until_s = 0.0
+        """Until then no tick is needed while every batch is acknowledged before the next."""
         self.live = LiveChannel(self, addresses, get_ssl_context)
         self.replay = ReplayChannel(self, addresses, get_ssl_context)
         self.buffered_bytes = 0
@@ -110,6 +116,11 @@ class Delivery:
 
     def set_backlog(self, source: BacklogSource | None) -> None:
         self.replay.source = source
+        self.request_tick()
+
+    def request_tick(self) -> None:
+        self._idle_until_s = 0.0
+        self._timer.set_due_time(0.0)
 
     def make_room(self, max_buffered_bytes: int) -> bool:
         """Return whether new readings fit. A single centre's batches are never dropped."""
@@ -134,12 +145,14 @@ class Delivery:
 
     def submit_live(self, batch: Batch, stamp: ClockStamp, receipt: Receipt | None = None) -> None:
         now_s = time.monotonic()
+        if not self.unacknowledged_count and now_s < self._idle_until_s:
+            self._timer.set_due_time(now_s + LIVE_TIMEOUT_S)
         item, live = self.create_item(batch, now_s, stamp, receipt), self.live
         if live.can_send(now_s):  # Ahead of any queued batch.
             live.write_message(live.encode_if_decided(item, now_s))
         else:
             live.queue.append(item)
-            self.next_tick_s = 0.0
+            self.request_tick()
 
     def submit_replay(self, batch: Batch, stamp: ClockStamp, receipt: Receipt | None = None) -> None:
         self.replay.enqueue_item(self.create_item(batch, time.monotonic(), stamp, receipt))
@@ -202,12 +215,10 @@ class Delivery:
             self._held_items.append(held)
         return self.translation.translate_batch(known)
 
-    def handle_tick(self, now_s: float, lag_s: float) -> None:
+    def _handle_tick(self, now_s: float, lag_s: float) -> None:
         """`lag_s` is how late this process ran the tick; responses may have waited in its sockets meanwhile."""
-        if now_s < self.next_tick_s:
-            return
         live, replay = self.live, self.replay
-        live.lag_s = lag_s
+        live.lag_s, self._idle_until_s = lag_s, 0.0
         if live.undecided_items and now_s - live.undecided_items[0].submitted_s > MAX_LIVE_AGE_S:
             live.requeue_undecided()
         if live.queue:
@@ -228,7 +239,8 @@ class Delivery:
                 self._spool_task = asyncio.create_task(self._spool_in_background(items))
         # Ticks must not multiply when acknowledgements are slow, or they would keep a busy process saturated.
         if not (live.link.is_changing or live.queue or live.undecided_items or has_replay or replay.queue):
-            self.next_tick_s = live.get_earliest_timeout_s(now_s)
+            self._timer.set_due_time(live.get_earliest_timeout_s(now_s))
+            self._idle_until_s = now_s + MAX_IDLE_S * live.link.is_settled
 
     def open_links(self) -> None:
         self.live.link.open()

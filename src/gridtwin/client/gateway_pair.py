@@ -9,6 +9,7 @@ from gridtwin.client.gateway_channel import Receipt
 from gridtwin.client.gateway_clock_verdicts import ClockStamp
 from gridtwin.client.gateway_delivery import Delivery
 from gridtwin.client.gateway_replay import BacklogSource
+from gridtwin.client.gateway_ticker import TickTimer
 from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.protocol.batch import Batch
 
@@ -35,7 +36,9 @@ class PairedDelivery:
         self._deliveries = first, second = tuple(deliveries.values())
         first.partner, second.partner = second, first
         self.dropped_reading_counts = dict.fromkeys(deliveries, 0)
-        self._next_check_s = self._next_warning_s = self._now_s = 0.0
+        self._next_warning_s = self._now_s = 0.0
+        self._timer = TickTimer(self._check_backlogs)
+        self.timers = [*first.timers, *second.timers, self._timer]
 
     @property
     def is_connected(self) -> bool:
@@ -100,15 +103,6 @@ class PairedDelivery:
                 self._trim_memory(delivery, TRIMMED_FRACTION * max_buffered_bytes)
         return self.buffered_bytes <= max_buffered_bytes
 
-    def handle_tick(self, now_s: float, lag_s: float) -> None:
-        self._now_s = now_s
-        for delivery in self._deliveries:
-            delivery.handle_tick(now_s, lag_s)
-        if now_s >= self._next_check_s:
-            self._next_check_s = now_s + BACKLOG_CHECK_INTERVAL_S
-            for delivery in self._deliveries:
-                self._trim_spool(delivery)
-
     def open_links(self) -> None:
         for item in self._deliveries:
             item.open_links()
@@ -129,6 +123,12 @@ class PairedDelivery:
     async def wait_until_saved(self) -> None:
         for item in self._deliveries:
             await item.wait_until_saved()
+
+    def _check_backlogs(self, now_s: float, _lag_s: float) -> None:
+        self._now_s = now_s
+        self._timer.set_due_time(now_s + BACKLOG_CHECK_INTERVAL_S)
+        for delivery in self._deliveries:
+            self._trim_spool(delivery)
 
     def _trim_memory(self, delivery: Delivery, max_bytes: float) -> None:
         items = [item for item in delivery.list_items() if item.receipt and item.receipt.is_acknowledged]
