@@ -109,6 +109,8 @@ MIN_ZERO_COUNT = 4
 """Derived: noisy sensors do not read exactly 0, and one meter that clamps small values has up to three readings."""
 MIN_ZERO_STEP_COUNT = 2
 """Fitted: after a real opening, the other readings of the gateway step too, and are not exactly 0."""
+MIN_REVERSAL_COUNT = 3
+"""Derived: one reversed meter has two readings, and a real change seldom negates even one."""
 MIN_REPEAT_COUNT = 6
 MIN_REPEAT_SHARE = 0.25
 """Fitted: a gateway is frozen if this many periodic readings have repeated exactly, and none has varied, since."""

@@ -265,14 +265,28 @@ def _select_reports(
     if any(item.kind == Kind.CHANGE for item in disturbances):
         # A false operation makes the readings that contradict it look obsolete.
         reports[hypotheses.changes.find_unconfirmed_operations() // 2] = UNREPORTED
-    # A status is as obsolete as the readings that its gateway sent with it.
+    # A status is as obsolete as the readings that its gateway sent with it, unless the change has a known cause.
     is_obsolete = region.mark_buses(obsolete > parameters.SENSOR_COST * hypotheses.evidence.readings["variance"])
+    is_obsolete &= _find_unattributed_buses(search)
     is_obsolete_end = is_obsolete[layout.end_bus[: 2 * region.branch_count]].reshape(-1, 2)
     reports[hypotheses.branch_ends["is_late"] & is_obsolete_end] = UNREPORTED
     # Near a disturbance, a status that has not followed the far end's opening needs the flows' confirmation.
     is_near_branch = is_near[layout.end_bus[: 2 * region.branch_count : 2], None]
     reports[(reports == CLOSED) & (reports[:, ::-1] == OPEN) & is_near_branch] = UNREPORTED
     return reports
+
+
+def _find_unattributed_buses(search: Search) -> BoolArray:
+    """Return the buses near a change that an operation since a gateway's last flush may have caused.
+
+    `alignment` has tested each line's opening against the steps that it explains, and marks it `may_have_opened`.
+    """
+    region, readings = search.scorer.region, search.scorer.evidence.readings
+    if not search.hypotheses.changes.sources.is_aligned:
+        return np.ones(region.bus_count, np.bool_)
+    has_open_step = region.mark_buses((readings["open_step_size"] > 0) & search.hypotheses.has_reading)
+    is_near = region.hop_counts[has_open_step].min(axis=0, initial=99) <= parameters.HIDDEN_HOP_COUNT
+    return np.asarray(is_near | region.mark_buses(readings["is_switched"]))
 
 
 def _find_overruled_branches(search: Search, frozen: Explanation, positions: ByteArray) -> BoolArray:

@@ -162,6 +162,22 @@ class Hypotheses:
         failed = [*np.flatnonzero(has_failed).tolist(), *partly_failed]
         return Signatures(failed, partly_failed, np.flatnonzero(is_marked).tolist(), zeros)
 
+    @cached_property
+    def reversed_rows(self) -> dict[int, Int64Array]:
+        """For each gateway at which several powers have stepped to their negatives, its power rows since then."""
+        first, stop = self.region.bus_count, self.region.layout.current_start
+        readings, gateways = self.evidence.readings[first:stop], self.gateways[first:stop]
+        if not (is_reversed := readings["is_transformed"] & self.has_reading[first:stop]).any():
+            return {}
+        is_reversed &= np.isclose(2 * np.abs(readings["value"]), readings["latest_step_size"], rtol=0.2, atol=0)
+        ages_us = np.where(readings["step_size"] > 0, readings["step_age_us"] + parameters.EVENT_SPREAD_US, NO_AGE_US)
+        rows = {}
+        for gateway in np.flatnonzero(np.bincount(gateways[is_reversed]) >= parameters.MIN_REVERSAL_COUNT).tolist():
+            is_own = gateways == gateway
+            is_later = readings["newest_age_us"] <= ages_us[is_own & is_reversed].max()
+            rows[gateway] = 2 * first + np.flatnonzero(is_own & is_later)
+        return rows
+
     def _find_distrusted_ends(self, hypothesis: Hypothesis) -> BoolArray:
         is_distrusted: BoolArray = self.evidence.ends["gateway"] == hypothesis.subject
         if hypothesis.kind == Kind.FAILED_GATEWAY and hypothesis.subject in self.signatures.partly_failed_gateways:
@@ -329,6 +345,8 @@ class Hypotheses:
                 return parameters.UNRESPONSIVE_GATEWAY_COST
             case Kind.FAILED_GATEWAY if self.is_gateway_excused(subject):
                 return parameters.LATE_GATEWAY_COST
+            case Kind.REVERSED_GATEWAY if subject in self.reversed_rows:
+                return parameters.EVIDENT_FAILURE_COST
             case Kind.WRONG_STATUSES:
                 closed_count = np.count_nonzero(self._reports[self.branch_ends["gateway"] == subject] == CLOSED)
                 return parameters.FIXED_COSTS[kind.name] + parameters.CLOSED_REPORT_COST * int(closed_count)
@@ -450,8 +468,10 @@ class Hypotheses:
                 np.maximum(impedance_sigmas, parameters.MODEL_SIGMAS[level], out=impedance_sigmas)
             elif kind == Kind.REVERSED_GATEWAY:
                 measured = measured.copy()
-                powers = slice(bus_count, self.region.layout.current_start)
-                measured[powers][self.gateways[powers] == subject] *= -1
+                rows = 2 * bus_count + np.flatnonzero(
+                    self.gateways[bus_count : self.region.layout.current_start] == subject
+                )
+                measured.flat[self.reversed_rows.get(subject, rows)] *= -1
         models = self._derive_models(explanation, added)
         for kind, subject, level in explanation:
             if kind == Kind.POSITION:

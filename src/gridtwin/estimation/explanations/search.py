@@ -74,6 +74,7 @@ class Search:
         carried = self.carried if log.best is None else self.carried & log.best
         self._base = complete(frozenset(item for item in carried if item.kind == Kind.MODEL))
         yield from self._start_from(complete(carried - {KNOWN_CHANGE}))
+        yield from self._try_reversals()
         yield from self._explore(self.best, EMPTY)
         yield from self._prune()
         for rival in log.list_rivals(self.best):
@@ -120,6 +121,15 @@ class Search:
         analysis, _ = yield from self._analyze(self._base, 1 if self._start is not None else MAX_ITERATION_COUNT)
         self._freedom = analysis.freedom
         yield from self._solve(carried)
+
+    def _try_reversals(self) -> Steps[None]:
+        """Reversed readings agree with each other, so the residuals point to their neighbours instead."""
+        for gateway in self.hypotheses.reversed_rows:
+            if (reversal := Hypothesis(Kind.REVERSED_GATEWAY, gateway)) not in self.best:
+                hop_counts, find_buses = self.hypotheses.get_hop_counts(reversal), self.hypotheses.find_buses
+                near = {item for item in self.best if hop_counts[find_buses(item)].min(initial=99) <= 1}
+                self._start = None
+                yield from self._solve(self.hypotheses.complete((self.best - near) | {reversal}))
 
     def _measure_gains(self) -> Steps[None]:
         """Solve the best explanation without each of its hypotheses, until one proves unnecessary."""
