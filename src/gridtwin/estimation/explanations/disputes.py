@@ -85,8 +85,7 @@ class DisputeTracker:
             if self._find_unresponsive_readings(hypotheses, gateway, [doubt], as_of_us, needs_step=True).any():
                 self._renew_dispute(search, gateway, as_of_us, is_significant=True)
         for cluster in search.list_clusters(faults):
-            records = (search.log.records[item] for item in cluster if item in search.log.records)
-            is_significant = any(record.significance > parameters.DISPUTE_SIGMAS for record in records)
+            is_significant = any(search.measure_significance(item) > parameters.DISPUTE_SIGMAS for item in cluster)
             hop_counts, onsets_us = hypotheses.count_hops(cluster), self._list_onsets(hypotheses, cluster)
             if is_significant:
                 due_us = self._get_first_onset(hypotheses, hop_counts) + MAX_CONFLICT_US
@@ -103,7 +102,7 @@ class DisputeTracker:
                 if gateway in self.disputes and self.disputes[gateway].first_us < self.first_attempt_at_us:
                     # Only the previous worker has seen its cause.
                     is_later = (hypotheses.gateways == gateway) & hypotheses.has_reading
-                elif is_due:
+                elif is_due and not all(_is_own_step(search, item, gateway) for item in cluster):
                     is_later = self._find_unresponsive_readings(hypotheses, gateway, cluster, as_of_us, is_remote)
                 else:
                     continue
@@ -224,9 +223,14 @@ def _list_witnesses(search: Search, end: int) -> list[int]:
     if (
         is_near & (np.maximum(voltages["value"], search.get_fit(search.best).point[:count, 1]) < DEAD_VOLTAGE_PU)
     ).any():
-        is_live = is_near & (voltages["value"] > MIN_VOLTAGE_PU) & _find_joined_buses(search, end)
+        is_near &= _find_joined_buses(search, end)
+        is_live, is_dead = (
+            is_near & (voltages["value"] > MIN_VOLTAGE_PU),
+            is_near & (voltages["value"] < DEAD_VOLTAGE_PU),
+        )
         is_nearest = is_live & (hop_counts == hop_counts[is_live].min(initial=99))
-        return sorted({int(own["gateway"]), *voltages["gateway"][is_nearest].tolist()})
+        witnesses = {int(own["gateway"])} - set(voltages["gateway"][is_dead].tolist())  # These have shown the outage.
+        return sorted(witnesses.union(voltages["gateway"][is_nearest].tolist()))
     flows = hypotheses.evidence.readings[2 * count : region.layout.current_start, 0]
     if own["gateway"] in flows["gateway"][[end, end ^ 1]]:
         return []  # A frozen reading of the flow would leave a misfit.
@@ -260,6 +264,19 @@ def _may_be_symptom(hypotheses: Hypotheses, hypothesis: Hypothesis) -> bool:
         is_transformed = hypotheses.evidence.readings["is_transformed"][hypotheses.gateways == hypothesis.subject]
         return not (is_marked or is_transformed.any()) and len(hypotheses.find_buses(hypothesis)) > 0
     return hypothesis.kind in (Kind.LOAD, Kind.IMPEDANCE, Kind.POSITION)
+
+
+def _is_own_step(search: Search, fault: Hypothesis, gateway: int) -> bool:
+    """Return whether `fault` blames readings of `gateway` for their latest steps, which a freeze cannot have caused."""
+    if fault.kind not in (Kind.SENSOR, Kind.METER):
+        return False
+    rows = search.hypotheses.get_effect(fault)[0]
+    readings = search.scorer.evidence.readings.ravel()[rows]
+    if not ((readings["gateway"] == gateway) & (readings["latest_step_size"] > 0)).all():
+        return False
+    analysis = search.get_analysis(search.best) or search.analyze_explanation(search.best)
+    errors = np.abs(analysis.residuals.flat[rows])
+    return bool((np.abs(errors - readings["latest_step_size"]) < errors / 2).all())
 
 
 def _is_step_isolated(hypotheses: Hypotheses, rows: Int64Array) -> bool:
