@@ -83,7 +83,8 @@ def find_connection_doubts(search: Search) -> Steps[ConnectionDoubts]:
     far_costs = ((costs * is_local) @ (distances[:, imbalances.buses] == 0))[:, None] * (far_hop_counts > 0)
     far_costs *= far_hop_counts <= parameters.CONNECTION_HOP_COUNT
     rivals = _list_rivals(costs, distances, far_costs) + (yield from _list_gateway_rivals(search, faults, distances))
-    rivals += [(bus, distances[:, bus] == 0) for bus in _list_misplaced_ends(search, best, faults)]
+    misplaced = _list_misplaced_ends(search, best, faults)
+    rivals += [(bus, distances[:, bus] == 0) for bus in misplaced]
     for bus, is_replaced in {(bus, mask.tobytes()): (bus, mask) for bus, mask in rivals}.values():
         others = search.best - set(compress(faults, is_replaced))
         analysis = analyze_explanation(search, others, [bus])
@@ -100,6 +101,8 @@ def find_connection_doubts(search: Search) -> Steps[ConnectionDoubts]:
             analysis.fit.squares - best.fit.squares + parameters.NOISE_GAIN * max(best.freedom - analysis.freedom, 0)
         )
         power = np.hypot(*np.concatenate([flows, imbalances.powers[is_symptom]]).T).max(initial=0.0)
+        if misfit < parameters.MARGIN and bus in misplaced:
+            yield from _cover_modelled_ends(search, best, misplaced[bus], powers, doubts.rival_variances)
         if parameters.CONNECTION_COST + misfit < saving + parameters.MARGIN:
             doubts.is_misconnected[bus] = True
             is_exposed = _get_balance_information(search, analysis) * power**2 < parameters.SENSOR_COST
@@ -122,6 +125,28 @@ def _cover_rival(search: Search, best: Analysis, rival: Analysis, power: float, 
     np.maximum(
         variances[powers], (np.minimum(errors, 2 * power) / parameters.PROTECTION_SIGMAS) ** 2, out=variances[powers]
     )
+
+
+def _cover_modelled_ends(
+    search: Search, best: Analysis, ends: Int64Array, powers: FloatArray, variances: FloatArray
+) -> Steps[None]:
+    """Raise the injection errors `powers` and the `variances` until they cover that `ends` are at another bus.
+
+    A modelled bus whose balance nothing checks then lacks the whole flow, and the branch's equation does not hold.
+    """
+    scorer, region = search.scorer, search.scorer.region
+    flows, buses = np.hypot(*best.fit.point[region.bus_count + ends].T), region.layout.end_bus[ends]
+    is_hidden = _get_balance_information(search, best)[buses] * flows**2 < parameters.SENSOR_COST
+    if not (is_hidden := is_hidden & (ends < 2 * region.branch_count)).any():
+        return
+    np.maximum.at(powers, buses[is_hidden], flows[is_hidden])
+    assumptions = replace(best.assumptions, models=best.assumptions.models.copy())
+    assumptions.models[ends[is_hidden] // 2] = ANY_POSITION
+    rival = scorer.analyze(assumptions, scorer.solve(assumptions, best.fit.point))
+    yield
+    _cover_rival(search, best, rival, flows[is_hidden].max(), variances)
+    voltages = variances[: region.bus_count, 1]
+    np.maximum(voltages, (rival.variances - best.variances)[: region.bus_count, 1], out=voltages)
 
 
 def free_connections(search: Search, assumptions: Assumptions, buses: Int64Array) -> None:
@@ -286,9 +311,9 @@ def _find_misplaced_flows(search: Search, analysis: Analysis, faults: list[Hypot
     return powers
 
 
-def _list_misplaced_ends(search: Search, analysis: Analysis, faults: list[Hypothesis]) -> list[int]:
-    """Return the buses at which a blamed meter is off by the flow of another branch, which may really end there."""
-    region, readings, buses = search.scorer.region, search.scorer.evidence.readings[:, 0], []
+def _list_misplaced_ends(search: Search, analysis: Analysis, faults: list[Hypothesis]) -> dict[int, Int64Array]:
+    """Return the buses at which a blamed meter is off by the flow at another bus's end, with those ends."""
+    region, readings, buses = search.scorer.region, search.scorer.evidence.readings[:, 0], {}
     end_bus, first_flow = region.layout.end_bus, 2 * region.bus_count
     flows, variances = (
         np.abs(analysis.fit.point[region.bus_count :, 0]),
@@ -307,7 +332,9 @@ def _list_misplaced_ends(search: Search, analysis: Analysis, faults: list[Hypoth
         is_matching &= np.arange(len(end_bus)) // 2 != (element - first_flow) // 2
         is_sudden = reading["step_size"] > 0 or reading["is_transformed"]  # The model's connections do not change.
         if is_matching.any() and error**2 > parameters.URGENT_SIGMAS**2 * variance and not is_sudden:
-            buses.append(bus)
+            # An injection's reading exceeds its estimate by the flow that leaves on the missing end.
+            signs = analysis.residuals[element, 0] * analysis.fit.point[region.bus_count :, 0]
+            buses[bus] = np.flatnonzero(is_matching & ((signs > 0) | (element >= first_flow)))
     return buses
 
 
