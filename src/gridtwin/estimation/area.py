@@ -141,7 +141,7 @@ class Area:
             progress=Progress(),
             operations=operations.create_history(tables, quantity_map, breaker_count, self._builder.max_reading_age_us),
             bursts=bursts.create_filter(tables, quantity_map, gateway_count),
-            failures=FailureDetector(tables, quantity_map, self._gateway_sensor_start),
+            failures=FailureDetector(tables, quantity_map, self._gateway_sensor_start, bool(self._deadbands.any())),
             relaxation=relaxation.Relaxation(tables, gateway_count),
             variances=Variances(tables, self.block, self.index),
             states=self._states,

@@ -12,6 +12,7 @@ from gridtwin.estimation.compilation import (
     compile_entry,
     compile_helper,
 )
+from gridtwin.estimation.measurements.stalls import ACTIVITY_DTYPE, update_stalls
 from gridtwin.estimation.network.layout import DEAD, Tables
 from gridtwin.estimation.parameters import (
     EVENT_SPREAD_US,
@@ -97,13 +98,18 @@ class FailureDetector(Struct):
     _gateway_sensor_start: IndexArray
     _samples: Columns
     _has_only_zeros: BoolArray
+    _activities: RecordArray
+    """Empty if no sensor has a deadband."""
 
-    def __init__(self, tables: Tables, quantity_map: RecordArray, gateway_sensor_start: IndexArray) -> None:
+    def __init__(
+        self, tables: Tables, quantity_map: RecordArray, gateway_sensor_start: IndexArray, has_deadbands: bool
+    ) -> None:
         self._tables, self._quantity_map, self._gateway_sensor_start = tables, quantity_map, gateway_sensor_start
         self._samples = Columns(2 * tables.link_start, _SAMPLE_DTYPE)
         self.gateways = np.zeros(len(gateway_sensor_start) - 1, _GATEWAY_DTYPE)
         self.has_failed = np.zeros(len(self.gateways), np.bool_)
         self._has_only_zeros = np.zeros_like(self.has_failed)
+        self._activities = np.zeros(len(self.gateways) * has_deadbands, ACTIVITY_DTYPE)
 
     def find_unreliable_gateways(self) -> BoolArray:
         """Return `has_failed` without the gateways whose only sign of it is the zeros of de-energized buses."""
@@ -131,6 +137,8 @@ def _find_frozen_gateways(gateways: RecordArray) -> bool:
 def update_failures(detector: FailureDetector, excluded: RecordArray, as_of_us: int) -> bool:
     """Call this after recording a frame's facts. Return whether `has_failed` has changed."""
     gateways, sensor_start, is_changed, cursor = detector.gateways, detector._gateway_sensor_start, False, 0
+    if len(detector._activities):
+        update_stalls(detector._tables, detector._quantity_map, detector._activities, gateways)
     has_signature = _count_signatures(detector._tables, detector._quantity_map, as_of_us, detector._samples, gateways)
     is_freeze_credible = has_signature and _find_frozen_gateways(gateways)
     for index in range(len(gateways)):
@@ -140,6 +148,8 @@ def update_failures(detector: FailureDetector, excluded: RecordArray, as_of_us: 
             cursor += 1
         has_failed = loser_count >= max(MIN_DISCORDANT_COUNT, MIN_DISCORDANT_SHARE * sensor_count)
         has_failed |= is_freeze_credible and gateways[index].is_frozen
+        if len(detector._activities) and detector._activities[index].is_stalled:
+            has_failed = gateways[index].is_frozen = True
         detector._has_only_zeros[index] = gateways[index].zero_step_count >= MIN_ZERO_STEP_COUNT and not has_failed
         has_failed |= detector._has_only_zeros[index]
         is_changed |= has_failed != detector.has_failed[index]
