@@ -14,6 +14,8 @@ from benchmarks.outside.cases import create_field, judge_states, replay_field
         pytest.param("missing_line", 29, id="a missing line whose other end nothing checks"),
         pytest.param("wrong_connection", 5, id="a line that ends at an unmetered bus"),
         pytest.param("wrong_connection", 305, id="a misplaced line that fits as one bad meter"),
+        pytest.param("wrong_connection", 420006, id="the same, while its modelled end is unmetered"),
+        pytest.param("wrong_connection", 802, id="the same, while that end's voltage rests on the line"),
         pytest.param("busbar_split", 209, id="a split busbar that is far less probable than a failed gateway"),
         pytest.param("busbar_split", 0, id="a split busbar that fits as a meter and an impedance"),
         pytest.param("busbar_split", 2, id="a split busbar that fits as a failed gateway"),

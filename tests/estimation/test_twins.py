@@ -31,6 +31,12 @@ async def test_every_wrong_answer_is_right_in_a_twin_without_a_fault(seed):
     assert verdict.is_undecidable, verdict
 
 
+async def test_a_trip_that_moves_other_readings_by_almost_three_sigmas_has_a_twin():
+    space = InstanceSpace(["frozen_with_noise"], [1], NETWORKS["held_out"])
+    verdict = await judge_instance(create_instance(720053, START_US, space))
+    assert verdict.is_undecidable, verdict
+
+
 async def test_the_open_statuses_of_a_gateway_that_restarts_into_a_blackout_are_right_in_a_twin():
     verdict = await judge_instance(create_instance(17, START_US, InstanceSpace()))
     assert verdict.is_undecidable, verdict

@@ -2,6 +2,7 @@
 
 import pytest
 
+from benchmarks.outside.cases import create_field, judge_states, replay_field
 from tests.estimation.sensor_plans import create_plan_case
 from tests.estimation.support import get_coverage
 from tests.estimation.test_sigma_coverage import measure_three_sigma_fraction
@@ -18,10 +19,12 @@ async def test_a_random_instance_keeps_the_coverage():
     assert "coverage" not in result.list_failures(), result.examples
 
 
-@mark_open_bug("E2: a gateway that freezes with its noise keeps a tripped branch closed for 6 s")
-async def test_a_frozen_gateway_gives_no_wrong_breaker():
-    result = await replay_seed(720053, faults=["frozen_with_noise"], fault_counts=[1])
-    assert "wrong_breaker" not in result.list_failures()
+@mark_open_bug("E7, E4: a model error that fits as other faults gives false values, live and in past states")
+@pytest.mark.parametrize(("fault", "seed"), [("busbar_split", 306), ("capacitor_bypass", 12)])
+async def test_a_wrong_model_gives_no_false_value(fault, seed):
+    field = create_field(fault, seed)
+    result, _ = judge_states(fault, seed, field, *await replay_field(field))
+    assert set(result.list_failures()) <= {"coverage"}, result.examples
 
 
 @mark_open_bug("E12: one relaxed branch makes all flows depend on losses, so that they are withheld")
