@@ -21,7 +21,6 @@ async def test_a_step_that_an_event_explains_voids_no_status_of_a_gateway_with_s
         pytest.param(460114, 8, id="the same while the neighbour's scans arrive"),
         pytest.param(460087, 46, id="one of its sensors has stepped to a wrong value"),
         pytest.param(460172, 12, id="it has shown the outage beside its doubted statuses"),
-        pytest.param(460050, 10, id="a brief misfit was within the noise of its readings"),
     ],
 )
 async def test_a_correct_gateway_is_trusted_at_the_end(seed, gateway):

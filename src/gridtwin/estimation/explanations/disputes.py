@@ -85,7 +85,8 @@ class DisputeTracker:
             if self._find_unresponsive_readings(hypotheses, gateway, [doubt], as_of_us, needs_step=True).any():
                 self._renew_dispute(search, gateway, as_of_us, is_significant=True)
         for cluster in search.list_clusters(faults):
-            is_significant = any(search.measure_significance(item) > parameters.DISPUTE_SIGMAS for item in cluster)
+            records = (search.log.records[item] for item in cluster if item in search.log.records)
+            is_significant = any(record.significance > parameters.DISPUTE_SIGMAS for record in records)
             hop_counts, onsets_us = hypotheses.count_hops(cluster), self._list_onsets(hypotheses, cluster)
             if is_significant:
                 due_us = self._get_first_onset(hypotheses, hop_counts) + MAX_CONFLICT_US

@@ -4,7 +4,6 @@ Each explanation is scored against all raw readings. The search is a generator t
 live attempt can suspend it.
 """
 
-import math
 from collections.abc import Generator, Iterable
 from functools import cached_property, reduce
 from typing import TypeAlias, TypeVar
@@ -188,13 +187,6 @@ class Search:
     def get_cost(self, hypothesis: Hypothesis, explanation: Explanation) -> float:
         """Return what `hypothesis` adds to the cost of `explanation`, apart from its effect on the squares."""
         return self.hypotheses.get_prior_cost(hypothesis) + self._get_occam_cost(hypothesis, explanation)
-
-    def measure_significance(self, hypothesis: Hypothesis) -> float:
-        """Return the sigmas of the misfit that `hypothesis` removes, beyond the noise of the readings that it discards."""
-        if (record := self.log.records.get(hypothesis)) is None:
-            return 0.0
-        freedom = self._measure_lost_redundancy(hypothesis, self.best) if hypothesis.kind == Kind.FAILED_GATEWAY else 0
-        return math.sqrt(max(record.significance**2 - parameters.NOISE_GAIN * freedom, 0.0))
 
     def is_weak(self, hypothesis: Hypothesis) -> bool:
         """Return whether one noisy reading could be all the evidence for `hypothesis`, after `run`."""
