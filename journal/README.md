@@ -97,6 +97,8 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [benchmark-violations](benchmark-violations.md) | Causes of N210, E27 and E29, and their fixes |
 | [pegase-wrong-answers](pegase-wrong-answers.md) | Each remaining cause of E29, and three rules that keep suspects in a conclusion |
 | [lasting-faults](lasting-faults.md) | Keeping a fault's evidence until the next search; the fixes of E1, E7, H9, X32 and X58; their cost in coverage |
+| [stalled-gateways](stalled-gateways.md) | Gateways with deadbands that freeze |
+| [needless-withholding](needless-withholding.md) | What the lost coverage consists of; false disputes; why late gateways cost values |
 | [border-paths](border-paths.md) | The energization of buses without sensors, across areas |
 | [undecidable-cases](undecidable-cases.md) | The twins of E30, E41, E42 and Q102, and the rules that were not adopted for them |
 | [final-checks](final-checks.md) | The last check of every state's labels and sigmas |

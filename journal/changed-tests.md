@@ -131,3 +131,4 @@ All 204 cases ran on `b467698`, before the shard map's moves and the second cent
 | The expected failures of E1 (460593), E7 (420005), H9, X32, X58, the marginal openings and one busbar split's coverage became tests | The same assertions |
 | A test of the twins patches `_estimate_on_topology`, into which the patched code moved | The same assertion |
 | `find_invented_values` accepts what the topology before an undelivered operation determines | Laxer only until its correct status is delivered; see [the reason](benchmark-violations.md#two-errors-of-the-checker) |
+| The expected failure of E2 (720053) asserts its twin instead | It demanded the impossible: the twin fits within 2.997 sigma |

@@ -98,6 +98,6 @@ the paths' ages in the exchange of islands.
 **Instance 460330.** `_select_reports` voids a status if its gateway is late and a change has made a reading of its bus obsolete. "Late" there means over 20 ms behind the as-of time,
 which holds for about 95% of the punctual gateways that flush every 2 s. A step of 300 MW makes readings obsolete all over this meshed grid, and obsolete flows confirm no position.
 Without the rule, a mean of 15 of 420 breakers are unknown instead of 77, and the coverage meets its limit. The rule stays, because a trip since the last flush could be
-that change. It could be limited to the branches whose opening would explain the steps.
+that change. It has since been [limited to unexplained steps](needless-withholding.md#changes).
 
 60 held-out instances from seed 935000 had no wrong answer, and a coverage of 97.9%.

@@ -18,7 +18,7 @@ by recording every conclusion and the costs of its rivals. Which values are fals
 | Branch 14919, 4 Mvar for 22, up to 1.7 s from 15.69 s | A line trips behind a gateway that is frozen with noise and scanned every 7.8 s. A shunt explains the first readings. From another start, the gateway is disputed at 13.6 s, but the next search does not renew that. | Open |
 | cb-14006 closed for 5.7 s | Its gateway is frozen, and the trip moves none of the 602 readings within three hops by over 0.09 sigma. | Open |
 
-**cb-14006 is not formally undecidable.** The same history without this trip fits the readings, and the published position is right in it. But that history keeps the scenario's other faults,
+**cb-14006 is not formally undecidable,** and [was decidable](stalled-gateways.md). The same history without this trip fits the readings, and the published position is right in it. But that history keeps the scenario's other faults,
 and a twin may have none. The checker still counts it.
 
 Bus 7230's reading was 25% too high from 5 s on. From 7 s it had a sigma of 70 MW instead of 4.5, until its next report at 17.8 s. By then its step was forgotten, which had told the two meters apart.

@@ -2,6 +2,8 @@
 
 [Gateway disputes](../gateway-disputes.md) and [lasting faults](../lasting-faults.md) continue this note.
 
+**Closed.** Of 140 instances from the seeds 720000 and 721000, six have a wrong answer, and each has a twin without a fault. That of 720053 had missed by 0.01 sigma, because the fit stopped too early.
+
 Partly fixed. **Found by** the generated instances: 13 of the 17 wrong breakers among the seeds 200000 to 201999.
 
 | Mechanism | Seeds | Fix, in `explanations/freezes.py` |

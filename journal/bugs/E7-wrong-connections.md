@@ -12,9 +12,10 @@
 | A line between unmetered buses fits as its own impedance. | `wrong_connection` 308 | Fixed: the sigmas of injections that depart from their schedules by its flow cover that. |
 | A gateway seems unresponsive to the split's steps, and had no rival. | `busbar_split` 100 | Fixed: it has the rival of wrong connections. |
 | The best explanation opened a branch, but with a rival's load granted, the test of its flow closed it again. The estimate was then the rival's: -326 ± 7 MW for 0. | `busbar_split` 308 | Fixed: that branch stays undecided. Its coverage fell from 0.992 to 0.987, and that of 26 cases from seed 420000 did not change. |
-| One bad meter, gateway or status fits every reading, and the rival costs 16 to 32 more. | `wrong_connection` 114, 305, 312, 420006; `busbar_split` 209 | [Fixed](../gateway-disputes.md#wrong-models); 420006 was not run again |
+| One bad meter, gateway or status fits every reading, and the rival costs 16 to 32 more. | `wrong_connection` 114, 305, 312, 420006; `busbar_split` 209 | [Fixed](../gateway-disputes.md#wrong-models), except 420006 |
+| The rival freed the blamed meter's bus, but the line's modelled bus is unmetered and keeps the whole flow. | `wrong_connection` 420006, 802 | Fixed: its injection covers that flow, and the other sigmas a solve without the line's equation. Covering only that bus's voltage, by the line's drop, left a flow of 802 false. |
 | Unmetered injections absorb the error, and only distant losses misfit. | `capacitor_bypass` 12 | Open |
-| Areas with regions of different sizes blame different faults. | `capacitor_bypass` 216 (1.1 s) | Open |
+| Areas with regions of different sizes blame different faults. | `capacitor_bypass` 216 (1.1 s) | No longer fails |
 | Only another area's larger region contains the loop that shows the impedance. The branch's own area never grants it: -189 ± 1 MW for 8, for 8.3 s. | `capacitor_bypass` 420005 | [Fixed](../lasting-faults.md#searches-and-disputes): that area extends its region too |
 | Two taps and an impedance fit, and the rival is not found. | `busbar_split` 306 | Open |
 
@@ -31,7 +32,9 @@ mend `busbar_split` 100, and lowered the coverage of `wrong_connection` 108 from
 of 42 cases of the three faults above failed; one of them was then fixed. Good sensors are still listed as rejected where the
 connections are in doubt, up to 93, and the model is not named.
 
-**Tests.** `tests/estimation/test_connections.py`.
+Of 60 cases from seed 800, only 802 had a false value.
+
+**Tests.** `tests/estimation/test_connections.py`, and expected failures for the two open rows.
 
 **Cost.** The mean coverage of those 120 cases fell from 0.960 to 0.947, and that of 152 generated instances from 0.9775 to 0.9772.
 The third to fifth rows, with E8, E12, E25 and X21, left 2 failures for 5 in 114 instances from seed 370000 and 46 outside cases from seed
