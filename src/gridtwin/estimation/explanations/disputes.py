@@ -224,13 +224,13 @@ def _list_witnesses(search: Search, end: int) -> list[int]:
     if (
         is_near & (np.maximum(voltages["value"], search.get_fit(search.best).point[:count, 1]) < DEAD_VOLTAGE_PU)
     ).any():
-        is_near &= _find_joined_buses(search, end)
-        is_live, is_dead = (
-            is_near & (voltages["value"] > MIN_VOLTAGE_PU),
-            is_near & (voltages["value"] < DEAD_VOLTAGE_PU),
-        )
+        is_joined, ends = _find_joined_buses(search, end), hypotheses.evidence.ends
+        is_live = is_near & is_joined & (voltages["value"] > MIN_VOLTAGE_PU)
         is_nearest = is_live & (hop_counts == hop_counts[is_live].min(initial=99))
-        witnesses = {int(own["gateway"])} - set(voltages["gateway"][is_dead].tolist())  # These have shown the outage.
+        # A gateway that reads the outage has shown it, unless a closing may have ended that since.
+        closing_age_us = ends["change_age_us"][is_joined[end_bus] & (ends["report"] != OPEN)].min(initial=NO_AGE_US)
+        is_dead = is_near & is_joined & (voltages["value"] < DEAD_VOLTAGE_PU) & (voltages["age_us"] < closing_age_us)
+        witnesses = {int(own["gateway"])} - set(voltages["gateway"][is_dead].tolist())
         return sorted(witnesses.union(voltages["gateway"][is_nearest].tolist()))
     flows = hypotheses.evidence.readings[2 * count : region.layout.current_start, 0]
     if own["gateway"] in flows["gateway"][[end, end ^ 1]]:

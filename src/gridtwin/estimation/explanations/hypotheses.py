@@ -299,8 +299,10 @@ class Hypotheses:
 
     @cached_property
     def _step_causes(self) -> tuple[Int64Array, IndexArray]:
-        """The rows with a step, and the greatest age of the cause of each."""
-        rows = np.flatnonzero(self._has_stepped & self.has_reading.ravel())
+        """The rows with a step that no wiring fault explains, and the greatest age of the cause of each."""
+        is_change = self._has_stepped & (self.has_reading & ~self.evidence.readings["is_transformed"]).ravel()
+        is_change[np.concatenate([self.swapped_rows, *self.reversed_rows.values()])] = False
+        rows = np.flatnonzero(is_change)
         return rows, get_cause_ages(self.evidence.readings.take(rows))
 
     def _list_missed_steps(self, gateway: int) -> Int64Array:
