@@ -10,7 +10,7 @@ SUBSTATION_BUS_IDS = (6, 10)
 
 
 def create_timeline():
-    """One gateway with deadbands has both ends of the spur, whose trip moves no other gateway's reading by its noise."""
+    """One gateway with deadbands has both ends of the spur, whose trip is within the other gateways' noise."""
     rows = []
     for name, (bus_id, kind, element_id, side, sigma) in list_points().items():
         if sigma or kind == "breaker":

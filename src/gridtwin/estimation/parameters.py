@@ -117,8 +117,8 @@ MIN_REPEAT_SHARE = 0.25
 ACTIVITY_WINDOW_US = 10_000_000
 STALL_INTERVAL_RATIO = 3
 MIN_STALL_US = 2_000_000
-"""Fitted: a gateway with deadbands is frozen if no reading has changed for this multiple of the longest such interval in
-one to two windows, and for this long."""
+"""Fitted: a gateway with deadbands is frozen if no reading has changed for this multiple of the longest such interval
+in one to two windows, and for this long."""
 MAX_CHANCE_REPEAT_SHARE = 0.1
 """Fitted: of the other gateways' readings. With noise, only a collision of their 16-bit hashes looks like a repeat."""
 MIN_DISCORDANT_COUNT = 12

@@ -1,6 +1,6 @@
 """Finds the gateways that report on change and have frozen. They repeat nothing, but only confirm their last readings.
 
-That equals a steady grid, unless the gateway's readings had been changing continuously. See journal/stalled-gateways.md.
+That equals a steady grid, unless its readings had been changing continuously. See journal/stalled-gateways.md.
 """
 
 import numpy as np
