@@ -1,6 +1,7 @@
 """Holds a gateway's batches, in memory and in the spool, until one of its channels has delivered them."""
 
 import asyncio
+import random
 import time
 from collections import deque
 from collections.abc import Callable, Iterable
@@ -239,8 +240,12 @@ class Delivery:
                 self._spool_task = asyncio.create_task(self._spool_in_background(items))
         # Ticks must not multiply when acknowledgements are slow, or they would keep a busy process saturated.
         if not (live.link.is_changing or live.queue or live.undecided_items or has_replay or replay.queue):
-            self._timer.set_due_time(live.get_earliest_timeout_s(now_s))
-            self._idle_until_s = now_s + MAX_IDLE_S * live.link.is_settled
+            due_s = live.get_earliest_timeout_s(now_s)
+            if live.link.is_settled:
+                self._idle_until_s = now_s + MAX_IDLE_S
+            else:  # A process starts one standby handshake in each tick, so its links must not fall into step.
+                due_s = min(due_s, now_s + LIVE_TIMEOUT_S * random.uniform(0.2, 1.2))
+            self._timer.set_due_time(due_s)
 
     def open_links(self) -> None:
         self.live.link.open()
