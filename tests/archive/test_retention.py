@@ -203,6 +203,10 @@ async def test_a_pinned_blob_keeps_no_other_entry_of_its_archived_segment(tmp_pa
         await cluster.start(*NAMES)
         await cluster.wait_until_replicated(*NAMES)
         check_blobs(cluster, pinned)
+        first = min(pinned)
+        with pytest.raises(DataDeletedError) as failure:
+            await harness.retry_call(cluster.blobs.get, replace(first, index=first.index + 1))
+        assert failure.value.is_expiry
         cluster.retention_state = RetentionState(MAX_TIME_US, [])
         await wait_until(lambda: not is_in_archive(tmp_path, b"pinned"))
 
