@@ -143,6 +143,13 @@ async def test_the_urgent_requests_of_one_attempt_expedite_the_commits_once():
     expedite_commits.assert_called_once()
 
 
+async def test_no_commits_are_expedited_while_the_flushes_are_far_behind():
+    service = create_serving_service(expedite_commits=(expedite_commits := Mock()))
+    add_flushes(service, -0.1)
+    await service._handle_frames(FramesRequest([0], NOW_US - 10_000, [], "", 0.01, True))
+    expedite_commits.assert_not_called()
+
+
 async def test_each_step_is_reported_once_and_only_to_the_leader():
     service = create_service()
     add_flushes(service, -0.2, [("v", -0.25, 1.0)])

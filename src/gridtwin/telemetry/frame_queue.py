@@ -19,8 +19,10 @@ class _Waiter(NamedTuple):
 class FrameQueue:
     """Each response leaves before the next is built, so its worker loads it meanwhile, and the log waits less."""
 
-    def __init__(self, get_watermark_us: Callable[[], int], handle_wait: Callable[[], None] = lambda: None) -> None:
-        """`handle_wait` is called after each check that finds waiting requests, and none that is ready."""
+    def __init__(
+        self, get_watermark_us: Callable[[], int], handle_wait: Callable[[int], None] = lambda _: None
+    ) -> None:
+        """`handle_wait` gets the watermark after each check that finds waiting requests, and none that is ready."""
         self._handle_wait = handle_wait
         self._get_watermark_us = get_watermark_us
         self._waiters: dict[asyncio.Future[None], _Waiter] = {}
@@ -62,4 +64,4 @@ class FrameQueue:
             self.schedule_check(RELEASE_PASS_COUNT)
         else:
             self._timer = loop.call_later(CHECK_INTERVAL_S, self.schedule_check)
-            self._handle_wait()
+            self._handle_wait(watermark_us)
