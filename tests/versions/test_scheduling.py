@@ -9,7 +9,7 @@ import structlog
 
 from gridtwin.pipeline.lateness import MAX_EXTRA_LAG_US
 from gridtwin.versions.messages import RunAttempt
-from tests.versions.simulation import WORKERS, run_simulation
+from tests.versions.simulation import WORKERS, TracingEstimator, run_simulation
 from tests.versions.test_protocol_simulation import check_safety, get_max_gap_s
 
 LAG_US = 135_000
@@ -148,6 +148,33 @@ def test_a_brief_backlog_of_searches_causes_a_short_pause():
         await asyncio.sleep(1)
 
     assert get_max_gap_s(run_simulation(run_scenario, 0), 2) < 0.12
+
+
+@pytest.mark.parametrize("has_backlog", [False, True])
+def test_searches_interrupt_a_solve_only_if_the_time_between_attempts_is_too_short(monkeypatch, has_backlog):
+    solving, interruption_times_s = set(), []
+
+    async def estimate(estimator, *arguments, run_estimate=TracingEstimator.estimate):
+        solving.add(estimator.name)
+        try:
+            return await run_estimate(estimator, *arguments)
+        finally:
+            solving.remove(estimator.name)
+
+    def advance_search(estimator):
+        if estimator.name in solving:
+            interruption_times_s.append(estimator.world.loop.time())
+        return False
+
+    async def run_scenario(world):
+        world.frame_delay_s, world.backlogged_workers = 0.05, {WORKERS[1]} if has_backlog else set()
+        await asyncio.sleep(5)
+
+    monkeypatch.setattr("gridtwin.pipeline.idle.MAX_IDLE_DURATION_S", 60.0)
+    monkeypatch.setattr(TracingEstimator, "estimate", estimate)
+    monkeypatch.setattr(TracingEstimator, "advance_deferred_search", advance_search)
+    run_simulation(run_scenario, 0)
+    assert any(time_s > 3 for time_s in interruption_times_s) == has_backlog
 
 
 def test_a_new_leader_requests_no_time_that_replicas_have_passed():
