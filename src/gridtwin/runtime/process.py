@@ -7,6 +7,8 @@ import gc
 import math
 import os
 import resource
+import threading
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -24,6 +26,9 @@ MADV_COLLAPSE = 25
 HUGE_PAGE_BYTES = 2 << 20
 MIN_RESIDENT_SHARE = 0.85
 """Of a range that becomes a huge page, which makes all of it resident."""
+COLLAPSE_INTERVAL_S = 15.0
+COLLAPSE_PAUSE_FACTOR = 10.0
+MIN_COLLAPSE_PAUSE_S = 0.002
 CLOCK_OFFSET_VARIABLE = "GRIDTWIN_FAULT_CLOCK_OFFSET_S"
 """For fault tests: seconds that a node adds to its wall clock."""
 
@@ -73,10 +78,11 @@ def _set_mapping_threshold(size_bytes: int) -> None:
         set_option(M_TOP_PAD, min(size_bytes // 2, 128 << 10))  # An array that fits the padding is never mapped.
 
 
-def collapse_huge_pages() -> int:
+def collapse_huge_pages(pause_factor: float = 0.0) -> int:
     """Move the densely used anonymous memory to huge pages, and return their number. Linux 6.1 or later can do that.
 
     It takes about 1 ms for each page, without the GIL. Freeing a part of such a page still returns that part.
+    A thread that uses the page waits meanwhile, so each is followed by a pause of `pause_factor` times its duration.
     """
     count, flags = 0, ctypes.create_string_buffer(HUGE_PAGE_BYTES // resource.getpagesize())
     with contextlib.suppress(AttributeError, OSError):
@@ -91,8 +97,23 @@ def collapse_huge_pages() -> int:
                 address = ctypes.c_void_p(page * HUGE_PAGE_BYTES)
                 is_mapped = library.mincore(address, size, flags) == 0
                 if is_mapped and flags.raw.count(1) >= MIN_RESIDENT_SHARE * len(flags):
+                    start_s = time.thread_time()
                     count += library.madvise(address, size, MADV_COLLAPSE) == 0
+                    if (pause_s := pause_factor * (time.thread_time() - start_s)) > MIN_COLLAPSE_PAUSE_S:
+                        time.sleep(pause_s)
     return count
+
+
+@functools.cache
+def maintain_huge_pages() -> None:
+    """Start one thread that keeps collapsing what has become dense. A log node gains 4%; see journal/log-costs.md."""
+
+    def collapse_forever() -> None:
+        while True:
+            collapse_huge_pages(COLLAPSE_PAUSE_FACTOR)
+            time.sleep(COLLAPSE_INTERVAL_S)
+
+    threading.Thread(target=collapse_forever, name="huge-pages", daemon=True).start()
 
 
 def use_one_heap() -> None:
