@@ -98,3 +98,19 @@ Those replays never had the violation, and seed 4's false voltage for 1.2 s rema
 **The false flow** reproduced once two conditions were added to the ring: charging too small to locate the opening, and searches that do not finish. Both ends then have free
 flows, the meter leaves no residual, and only the search that the step had requested would have noticed. An opening now becomes unconfirmed when a free end's meter shows a flow,
 by the rule that already applied to discounted readings, and that requests a search. Five of six cases in `test_supply_paths.py` had a false flow 8 s after the closing; none has now.
+
+## What remains of N210
+
+Twelve replays of `starved_gateways.toml`, with speeds of 0.1 to 0.85 and versions 0.9 to 1.3 s apart, had two failures. Seed 135 has false flows at an unmetered bus in one version. Seed 141 has a wrong position for 5.45 s,
+as it had before [the changes for coverage](needless-withholding.md); the replay lacks the workers' expiry of positions on display. Of 48 replays of a sixth of that grid, three have a false value, each in one version:
+
+| Seed | False value | State in that version |
+|---|---|---|
+| 4 | A flow of exactly 0 for 46 MW | A gap has voided both statuses. The search blames a gateway, the branch's meter is discarded although it reads 47 MW, and the branch is concluded open. |
+| 33 | A flow of exactly 0 for 23 MW | The branch's gateway has just expired, and one search concludes that it is open |
+| 34 | An injection 20 MW off | It follows a wrong reading, which the next search discards |
+
+The next conclusion withholds each, but 1.1 s later. `tests/known_bugs/test_late_gateways.py` has the three.
+
+Two ideas were not tried. When all gateways are equally late, each is "late", and a missed step makes its failure as cheap as an evident one; lateness could be relative to the region's newest gateway.
+And an opening that no status and no own meter shows could wait for a second search.

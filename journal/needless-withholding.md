@@ -17,7 +17,8 @@ faults, and compared with the simulator's. The first 270 instances and seed 2201
 | Change | Cause | Effect |
 |---|---|---|
 | A slow gateway's status is void only within four branches of a step that no event explains, or in a part that was switched | The rule voided it beside any obsolete reading, and every gateway that flushes every 2 s is "late". But the alignment has already tested each line's opening against the steps that it explains. | Instance 460330: 66 to 93%. Four of 46 instances with a low coverage gain 3 to 8 points, and two lose 2 and 4. |
-| A gateway at which three powers have stepped to their negatives is tried as reversed, at the cost of an evident failure. Only its readings since then are negated. | Its readings agree with each other, so the residuals blamed a neighbour or a load, and that disputed further gateways. Under slow scans no snapshot fitted a wholly reversed gateway. | 460048: 82 to 100%, and no good sensor rejected instead of 96. 460114: 87 to 99.6%. |
+| A gateway at which three powers have stepped to their negatives is tried as reversed, at the cost of an evident failure. Only its readings since then are negated. | Its readings agree with each other, so the residuals blamed a neighbour or a load, and that disputed further gateways. Under slow scans no snapshot fitted a wholly reversed gateway. | 460048: 82 to 98%. 460114: 87 to 99.6%. |
+| A reversed, misscaled or swapped reading's step is no change that other gateways have missed | It made the neighbours' failures cheap | Not measured alone |
 | A sensor that is off by its own latest step does not dispute its own gateway | A freeze cannot cause a step. After 13 s the step was forgotten, so a lasting misscaled meter began to look like a symptom. | With the next row, 66 disputes begin in 27 s of `field_pegase` instead of 100. Their cost falls from 0.75 to 0.45 points, but the coverage of that replay rose by only 0.02. |
 | A gateway that reads a dead voltage is no witness against that outage, unless a closing is newer | A neighbouring area saw its doubted statuses seconds later, after an unrelated step. Without the last condition, old zeros delayed a restoration. | 460172: 82 to 87% |
 

@@ -10,6 +10,8 @@ The readings do show the freeze, by their times. That gateway had reported at le
 The intervals count reported time, so an outage is no freeze. The test does not apply if that timeout exceeds 5 s, or if the last change took a reading to zero, as a blackout does.
 The next change ends the failure. The [device connectors](field-protocols.md) have a similar test for their stations; this one covers gateways with any software.
 
+In a replay, the searches now discard that gateway from 3.1 s after its freeze, and no position is wrong for over 3.6 s.
+
 **The ratio.** These counts use the event times of the scenario's 200 gateways with deadbands, over 37 s. The estimator sees only whole flushes, which lengthens each interval, so its 3 is about 4 here.
 
 | Ratio; least timeout, s | Share of the time with a timeout under 4 s | Alarms beside the freeze and an outage |

@@ -7,7 +7,9 @@ import pytest
 from benchmarks.replay.scenario import Replay, parse_options
 
 FROZEN_GATEWAYS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="E29: a line trips between two frozen gateways, one of them with noise"
+    strict=True,
+    raises=AssertionError,
+    reason="E29: the workers start after a line has tripped between two frozen gateways",
 )
 
 
