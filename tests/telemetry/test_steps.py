@@ -70,9 +70,26 @@ def test_a_sensor_without_redundancy_makes_no_step_in_a_noisy_gateway():
 
 
 @pytest.mark.parametrize(("readings", "expected_times_s"), [([], []), ([("cb-change", 9.0, OPEN)], [9.0])])
-def test_after_an_outage_only_a_changed_position_is_a_step(readings, expected_times_s):
+def test_after_a_reading_has_expired_only_a_changed_position_is_a_step(readings, expected_times_s):
     returned = [*readings, *((name, 9.0, 150.0) for name in POWER_SENSORS)]
     assert detect_steps(EARLIER, returned) == [get_time_us(time_s) for time_s in expected_times_s]
+
+
+def test_what_changed_during_an_outage_is_no_step_but_a_later_operation_is():
+    detector, slots = StepDetector(get_layout()), create_table().arrays.slots
+
+    def add_batch(readings, until_s):
+        detector.add_entry(create_payload("gw-a", readings, (until_s - 0.1, until_s)), slots, get_time_us(-5))
+        return detector.take_step_times_us()
+
+    assert add_batch(EARLIER, -1.0) == []
+    assert add_batch([("cb-change", 8.95, OPEN)], 9.0) == []
+    assert add_batch([(name, 7.0, 150.0) for name in POWER_SENSORS], 7.0) == []  # Replayed.
+    assert add_batch([(name, 9.5, 100.0) for name in POWER_SENSORS], 9.5) == []
+    assert add_batch([("cb-change", 9.55, CLOSED)], 9.6) == [get_time_us(9.55)]
+    assert add_batch([(name, 9.7, 150.0) for name in POWER_SENSORS], 9.7) == [get_time_us(9.7)]
+    detector.forget_reports()
+    assert add_batch([("cb-change", 19.95, OPEN)], 20.0) == [get_time_us(19.95)]
 
 
 @pytest.mark.parametrize(("value", "expected_times_s"), [(100.0, []), (120.0, [0.0])])

@@ -43,6 +43,7 @@ class LiveTable:
 
     def resume_step_detection(self, min_step_time_us: int) -> None:
         """Examine the readings that the slots lack. Their steps would otherwise be found again in every later one."""
+        self.steps.forget_reports()
         if self.table is not None:
             for payload in self.table.list_pending_payloads():
                 self.steps.add_batches(payload, self.table.arrays.slots, min_step_time_us)

@@ -10,10 +10,11 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array, RecordArray
 from gridtwin.jit import compile_leaf_kernel
-from gridtwin.model.frame import QuantityFlag
+from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE, MAX_EVENT_TIME_US, MAX_OFFSET_US, MAX_READING_COUNT
 from gridtwin.protocol.overrides import is_override
 from gridtwin.protocol.packing import create_scratch, decode_newest_readings, decode_readings
+from gridtwin.telemetry.claims import has_valid_claim
 from gridtwin.telemetry.layout import TableLayout
 
 JUMP_SIGMAS = 16.0
@@ -26,10 +27,10 @@ OUTLIER_DECAY_US = 300_000
 MAX_TIMED_STEP_COUNT = 8
 """Bounds the work for a batch in which every sensor has jumped."""
 
-_ON_CHANGE_FLAG = int(QuantityFlag.ON_CHANGE)
 _NEWEST_DTYPE = np.dtype([("time_us", "<i8"), ("value", "<f4"), ("jump_limit", "<f4")])
 _JUMP_DTYPE = np.dtype([("previous_time_us", "<i8"), ("previous_value", "<f4"), ("sensor_index", "<i4")])
 _LAST_JUMP_DTYPE = np.dtype([("time_us", "<i8"), ("previous_value", "<f8")])
+_REPORT_DTYPE = np.dtype([("until_us", "<i8"), ("returned_at_us", "<i8")])
 _OUTLIER_DTYPE = np.dtype([("time_us", "<i8"), ("count", "<f8"), ("scatter_count", "<f8")])
 
 
@@ -42,8 +43,11 @@ class _Arrays(NamedTuple):
     outliers: RecordArray
     """For each gateway, a decaying count of the jumps that no redundant sensor confirmed, and one of the
     differences beyond AGREEMENT_SHARE. Both show a burst of noise."""
+    reports: RecordArray
+    """For each gateway, the end of its newest reported interval, and of the first one after its last outage."""
     gateway_sensor_start: IndexArray
     is_breaker: BoolArray
+    is_on_change: BoolArray
     sensor_quantity: IndexArray
     member_start: IndexArray
     members: RecordArray
@@ -86,9 +90,13 @@ def _select_steps(arrays: _Arrays, slots: RecordArray, gateway: int, jumps: Reco
         if slots[sensor]["stamp"] >> 8 > jump["previous_time_us"]:  # Detection has been off.
             jump["previous_time_us"], jump["previous_value"] = slots[sensor]["stamp"] >> 8, slots[sensor]["value"]
         newest = arrays.newest[sensor]
-        # After an outage, a sensor differs from its expired reading by every step since then.
-        is_comparable = arrays.is_breaker[sensor] or arrays.timing[sensor]["flags"] & _ON_CHANGE_FLAG != 0
-        is_comparable |= newest["time_us"] - jump["previous_time_us"] <= 1000 * arrays.timing[sensor]["max_age_ms"]
+        # What has changed during an outage is not new, and is reported over many flushes, partly by replay.
+        returned_at_us, timing = arrays.reports[gateway]["returned_at_us"], arrays.timing[sensor]
+        if arrays.is_on_change[sensor]:
+            is_comparable = newest["time_us"] > returned_at_us
+        else:
+            is_unexpired = newest["time_us"] - jump["previous_time_us"] <= 1000 * timing["max_age_ms"]
+            is_comparable = jump["previous_time_us"] > returned_at_us and (is_unexpired or arrays.is_breaker[sensor])
         is_comparable &= 0 < jump["previous_time_us"] < newest["time_us"]
         if is_comparable and abs(newest["value"] - jump["previous_value"]) > newest["jump_limit"]:
             last_jump = arrays.last_jumps[sensor]
@@ -135,6 +143,11 @@ def _detect_steps(arrays: _Arrays, slots: RecordArray, payload: ByteArray, min_t
     while offset < len(payload):
         header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
         gateway, base_us = header["gateway_index"], header["base_time_us"]
+        report = arrays.reports[gateway]
+        if header["reported_until_us"] > report["until_us"] and has_valid_claim(header):
+            if 0 < report["until_us"] < header["reported_until_us"] - MAX_READING_AGE_US:
+                report["returned_at_us"] = header["reported_until_us"]
+            report["until_us"] = header["reported_until_us"]
         if header["newest_offset_us"] >= 0 and base_us + header["newest_offset_us"] >= min_time_us:
             first_sensor, jump_count, scatter_count = arrays.gateway_sensor_start[gateway], 0, 0
             sensors, is_breaker = arrays.newest[first_sensor:], arrays.is_breaker[first_sensor:]
@@ -175,8 +188,10 @@ class StepDetector:
             np.zeros(sensor_count, _LAST_JUMP_DTYPE),
             layout.timing,
             np.zeros(len(layout.gateway_area), _OUTLIER_DTYPE),
+            np.zeros(len(layout.gateway_area), _REPORT_DTYPE),
             layout.gateway_sensor_start,
             layout.is_breaker,
+            layout.is_on_change,
             layout.sensor_target_index,
             groups.start,
             groups.members,
@@ -192,6 +207,10 @@ class StepDetector:
 
     def add_batches(self, batches: ByteArray, slots: RecordArray, min_time_us: int) -> None:
         _detect_steps(self._arrays, slots, batches, min_time_us)
+
+    def forget_reports(self) -> None:
+        """Call this after batches were not examined, or every gateway would seem to have had an outage."""
+        self._arrays.reports[:] = 0
 
     def take_step_times_us(self) -> list[int]:
         """Return the event times of the earliest and the latest step since the previous call, if there was one."""
