@@ -136,3 +136,21 @@ async def test_a_standby_connection_is_reported_as_idle(shard):
             return shard.servers[index]._list_connections(None)[0].idle_s
 
         await wait_until(lambda: get_idle_s(writer) < get_idle_s(standby))
+
+
+async def test_a_writer_that_sheds_gateways_causes_no_third_connection(shard, monkeypatch):
+    async with shard.create_client() as client:
+        link, writer = get_link(client), get_writer_index(shard)
+        await wait_until(lambda: get_node_index(shard, client) == writer and link._standbys and link.is_settled)
+        monkeypatch.setattr("gridtwin.ingest.steering._send_moves", lambda *_: None)
+        standby, *others = link._standbys.values()
+        for other in others:
+            other.transport.abort()
+        await wait_until(lambda: len(link._standbys) == 1 and link.is_settled)
+        [third_address] = link._list_unused_addresses()
+        link.request_move(third_address)
+        await wait_until(lambda: link.is_settled)
+        assert list(link._standbys.values()) == [standby]
+        assert not link._attempts
+        link.request_move(standby.node_address)
+        await wait_until(lambda: link.connection is standby)

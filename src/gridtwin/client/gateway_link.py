@@ -167,11 +167,20 @@ class Link:
         now_s = time.monotonic()
         self._unsettle()
         target = next((item for item in self._list_other_standbys() if item.node_address == address), None)
-        if target is None and (self._list_unused_addresses() or len(self.addresses) == 1):
-            self._move_target = address
-        elif target is not None and self._move is None and target.retry_time_s <= now_s:
+        if target is None:
+            can_connect = self._list_unused_addresses() or len(self.addresses) == 1
+            if can_connect and not self._is_shed_by_writer(address):
+                self._move_target = address
+        elif self._move is None and target.retry_time_s <= now_s:
             self._move = target, now_s
             target.request_cluster_time()
+
+    def _is_shed_by_writer(self, address: Address) -> bool:
+        """Half of a busy writer's gateways have their standby at `address`, so the others need no third handshake."""
+        if self.connection is None or self.connection.welcome is None or not self._list_other_standbys():
+            return False
+        replicas = self.connection.welcome.replicas
+        return [self.connection.node_address] == replicas[:1] and address in replicas
 
     def record_members(self, replicas: list[Address], fallbacks: list[Address]) -> None:
         self._address_book.record_members(replicas, fallbacks)
