@@ -14,7 +14,7 @@ def index_system(
 ) -> System:
     """Return the system, without its hash, of tables that are already in the order that `System` documents."""
     area_count, branches = len(merge_children) + 1, grid.branches
-    sensor_area = gateway_area[sensors.gateway_index]
+    sensor_area = gateway_area.take(sensors.gateway_index)
     target_index, quantity_sensor, breaker_sensor = _find_targets(sensors, sensor_area)
     kind, element_index, side = sensors.kind, sensors.element_index, sensors.side
     return System(
@@ -40,9 +40,12 @@ def index_system(
 
 def _find_targets(sensors: Sensors, sensor_area: IndexArray) -> tuple[IndexArray, IndexArray, IndexArray]:
     """Return each sensor's quantity or breaker row, and the first sensor of each quantity and of each breaker."""
-    kind = QUANTITY_KINDS[sensors.kind]
+    kind = QUANTITY_KINDS.take(sensors.kind)
     end_count = 2 * int(sensors.element_index.max(initial=0)) + 2
-    key = kind.astype(np.int64) * end_count + (2 * sensors.element_index + sensors.side)
+    key = np.multiply(kind, end_count // 2, dtype=np.int64)
+    key += sensors.element_index
+    key *= 2
+    key += sensors.side
     # A table of all keys takes a quarter of the time of sorting the sensors. Those of one key are in one area.
     rows = np.full(len(SensorKind) * end_count, len(sensors), np.int32)
     np.minimum.at(rows, key, np.arange(len(sensors), dtype=np.int32))
@@ -52,4 +55,4 @@ def _find_targets(sensors: Sensors, sensor_area: IndexArray) -> tuple[IndexArray
     quantity_sensor, breaker_sensor = first_sensors[~is_breaker], first_sensors[is_breaker]
     for first in (quantity_sensor, breaker_sensor):
         rows[key[first]] = np.arange(len(first), dtype=np.int32)
-    return rows[key], quantity_sensor, breaker_sensor
+    return rows.take(key), quantity_sensor, breaker_sensor

@@ -10,7 +10,7 @@ from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64A
 from gridtwin.model.catalog import get_keys
 from gridtwin.model.frame import Evidence
 from gridtwin.model.graph import find_components, find_group_maxima
-from gridtwin.model.grid import find_shunt_buses, get_end_buses, has_switches
+from gridtwin.model.grid import find_shunt_buses, get_end_buses, has_switches, is_undeclared
 from gridtwin.model.sensors import ELEMENT_TYPES, ElementType, SensorKind
 from gridtwin.model.state import BUS_COLUMNS, Reason, State
 from gridtwin.model.system import System
@@ -134,6 +134,9 @@ class SwitchGroups:
         """Derive what every reduction needs of the sensors."""
         system, sensors, grid = self.system, self.system.sensors, self.system.grid
         self.keys = get_keys(system)
+        self.undeclared_columns = [
+            name for name in ("scan_period_s", "deadband") if is_undeclared(getattr(sensors, name))
+        ]
         starts = np.cumsum([0, len(grid.buses), len(grid.branches), len(grid.shunt_steps)], dtype=np.int32)
         self.sensor_element: IndexArray = starts[ELEMENT_TYPES[sensors.kind]] + sensors.element_index
         """A row of the tables of all ElementTypes, concatenated."""

@@ -125,7 +125,7 @@ def _reduce_sensors(
         np.arange(len(system.grid.shunt_steps)),
         np.arange(len(system.grid.generators)),
     )
-    element_index = np.concatenate(tables, dtype=np.int32)[groups.sensor_element]
+    element_index = np.concatenate(tables, dtype=np.int32).take(groups.sensor_element)
     terminals = np.flatnonzero(terminal_branch >= 0)
     breakers = groups.group_breaker[groups.bus_group[groups.bays.bus[terminals]]]
     counts = groups.status_start[breakers + 1] - groups.status_start[breakers]
@@ -138,15 +138,20 @@ def _reduce_sensors(
     added = np.searchsorted(kept, templates, side="right") + np.arange(len(templates))
     is_copy[added], rows = False, np.empty(len(is_copy), np.intp)
     rows[is_copy], rows[added] = kept, templates
+    # Every reduction shares the columns without values.
+    shared = {name: getattr(sensors, name)[: len(rows)] for name in groups.undeclared_columns}
     reduced = select_rows(
         sensors,
         rows,
+        **shared,
         id=np.zeros(len(rows), "S1"),
         element_index=element_index[rows],
         is_manual=np.zeros(len(rows), np.bool_),
     )
     reduced.element_index[added], reduced.side[added] = terminal_branch[terminals], groups.bays.side[terminals]
-    return reduced, _map_rows(rows, is_copy, len(sensors))
+    targets = np.full(len(sensors), -1, np.int32)
+    targets[kept] = np.arange(len(rows), dtype=np.int32)[is_copy]
+    return reduced, RowMap(rows.astype(np.int32), targets)
 
 
 def reduce_system(groups: SwitchGroups, is_expanded: BoolArray) -> ReducedSystem:
@@ -171,7 +176,7 @@ def reduce_system(groups: SwitchGroups, is_expanded: BoolArray) -> ReducedSystem
     is_coupler = (terminal_branch >= 0) & (groups.bays.kind == layout.SATELLITE)
     satellite_id = grid.buses.id[groups.bays.bus[is_coupler]]
     branch_key[terminal_branch[is_coupler]] = _COUPLER_KEY_START + satellite_id % _COUPLER_KEY_START
-    sensor_key, wire_index = keys.sensor_key[sensor_map.sources], keys.wire_index[sensor_map.sources]
+    sensor_key, wire_index = keys.sensor_key.take(sensor_map.sources), keys.wire_index.take(sensor_map.sources)
     system = replace(
         system,
         keys=replace(keys, sensor_key=sensor_key, wire_index=wire_index, branch_key=branch_key),

@@ -22,6 +22,7 @@ from gridtwin.model.state import (
     SettingKind,
     State,
     ValueFlag,
+    concatenate_records,
     create_unknown_area_state,
     create_unknown_state,
 )
@@ -100,7 +101,7 @@ class Reduction:
 
     def _create_terminals(self) -> RecordArray:
         groups, system, partition = self.groups, self.system, self.system.partition
-        terminals, rows = groups.terminals.copy(), np.flatnonzero(self._reduced.terminal_branch >= 0)
+        terminals, rows = concatenate_records([groups.terminals]), np.flatnonzero(self._reduced.terminal_branch >= 0)
         branch, side, bus = self._reduced.terminal_branch[rows], groups.bays.side[rows], groups.bays.bus[rows]
         area, end_breakers = groups.group_area[groups.bus_group[bus]], map_end_breakers(system)
         terminals["breaker"] = -1
