@@ -323,10 +323,13 @@ class TopologyEstimator:
             finally:
                 future.cancel()
             variant = future.result()
-        for prepare_areas in (variant.estimator.prepare, variant.estimator.prepare_searches):
-            for area in areas:
-                yield True
-                prepare_areas([area])
+        for area in areas:
+            yield True
+            variant.estimator.prepare([area])
+        for area in areas:
+            yield True
+            variant.estimator.prepare_searches([area])
+            variant.estimator.create_checkpoints([area])  # It builds the codec, which would delay the first attempt.
         yield variant
 
     def _prepare_spare_areas(self) -> Iterator[None]:
