@@ -70,8 +70,6 @@ class Version:
     """Of the whole grid."""
     checkpoints: Sequence[bytes] = ()
     """Of each area. A version of release 0.3.0 or earlier has empty ones."""
-    sparse_keyframes: Sequence[tuple[Keyframe, bytes]] = ()
-    """A past state's answer refers to these, because a sparse keyframe takes five times as long as a delta."""
 
 
 class EstimatorCache:

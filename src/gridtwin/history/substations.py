@@ -1,6 +1,7 @@
 """Past states of a node-breaker system, which are computed on its reduced system like live ones."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -18,6 +19,36 @@ from gridtwin.model.state import State, concatenate_states
 from gridtwin.model.system import System
 from gridtwin.topology.groups import has_topology
 from gridtwin.topology.layout import Need
+from gridtwin.versions.codec import Keyframe, decode_states
+
+DECODED_AREA_COUNT = 6
+"""At a time. Their state stays in the processor's cache, and the next ones reuse its memory."""
+
+
+@dataclass(frozen=True)
+class EncodedVersion:
+    """A version that stays encoded: decoded, one of 380,000 switches takes 62 MB, and a past state reads five."""
+
+    as_of_us: int
+    keyframes: Sequence[tuple[Keyframe, bytes]]
+    """Decoded and encoded. A past state's answer reuses its base's, since each takes five times as long as a delta."""
+    deltas: Sequence[bytes]
+    checkpoints: Sequence[bytes]
+
+    def decode_areas(self, areas: range) -> State:
+        return decode_states([self.keyframes[area][0] for area in areas], self.deltas[areas.start : areas.stop])
+
+    def decode_grid(self) -> Version:
+        return Version(self.as_of_us, self.decode_areas(range(len(self.deltas))), self.checkpoints)
+
+
+def _generate_states(system: System, version: Version | EncodedVersion) -> Iterator[tuple[range, State]]:
+    areas = range(system.partition.area_count)
+    if isinstance(version, Version):
+        yield areas, version.state
+        return
+    for start in areas[::DECODED_AREA_COUNT]:
+        yield (block := areas[start : start + DECODED_AREA_COUNT]), version.decode_areas(block)
 
 
 class ReducedPastEstimate(PastEstimate):
@@ -31,10 +62,11 @@ class ReducedPastEstimate(PastEstimate):
         system: System,
         time_us: int,
         frames: Mapping[int, Frame],
-        versions: Sequence[Version | None],
+        versions: Sequence[Version | EncodedVersion | None],
         cache: EstimatorCache | None = None,
     ) -> None:
-        cache, base = cache or EstimatorCache(), versions[0]
+        base = versions[0].decode_grid() if isinstance(versions[0], EncodedVersion) else versions[0]
+        cache, versions = cache or EstimatorCache(), [base, *versions[1:]]
         if base is not None and time_us - base.as_of_us > MAX_READING_AGE_US:
             base = None
         self._whole_frames = frames = frames if base is None else restore_old_reports(system, frames, base, time_us)
@@ -43,7 +75,8 @@ class ReducedPastEstimate(PastEstimate):
         for area, frame in frames.items():
             compact.reduce_frame(area, frame, needs)
         for version in filter(None, versions):
-            compact.list_published_needs(version.state, needs)
+            for areas, state in _generate_states(system, version):
+                compact.list_published_needs(areas, state, needs)
         self._reduction = reduction = cache.reductions.get_reduction(system, needs >= Need.USEFUL)
         self._base_states = {} if base is None else dict(enumerate(split_state(system, base.state)))
         self._reduced_frames: dict[int, Mapping[int, Frame]] = {}
@@ -58,11 +91,11 @@ class ReducedPastEstimate(PastEstimate):
             self._reduced_frames[time_us] = self._reduce_frames(earlier_frames[time_us])
         return {time_us: self._reduced_frames[time_us] for time_us in earlier_frames}
 
-    def _contract_version(self, version: Version | None) -> Version | None:
+    def _contract_version(self, version: Version | EncodedVersion | None) -> Version | None:
         if version is None:
             return None
-        areas = range(self._reduction.system.partition.area_count)
-        return Version(version.as_of_us, self._reduction.contract_state(areas, version.state), version.checkpoints)
+        states = [self._reduction.contract_state(*item) for item in _generate_states(self._reduction.system, version)]
+        return Version(version.as_of_us, concatenate_states(states), version.checkpoints)
 
     def add_base_frames(self, base_frames: Mapping[int, Frame]) -> None:
         super().add_base_frames(self._reduce_frames(base_frames))
@@ -89,8 +122,11 @@ def create_past_estimate(
     system: System,
     time_us: int,
     frames: Mapping[int, Frame],
-    versions: Sequence[Version | None],
+    versions: Sequence[Version | EncodedVersion | None],
     cache: EstimatorCache | None = None,
 ) -> PastEstimate:
     """Return the kind of past estimate that `system` needs."""
-    return (ReducedPastEstimate if has_topology(system) else PastEstimate)(system, time_us, frames, versions, cache)
+    if has_topology(system):
+        return ReducedPastEstimate(system, time_us, frames, versions, cache)
+    decoded = [item.decode_grid() if isinstance(item, EncodedVersion) else item for item in versions]
+    return PastEstimate(system, time_us, frames, decoded, cache)

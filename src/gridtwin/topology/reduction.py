@@ -225,9 +225,9 @@ class Reduction:
         needs[group[group >= 0]] = np.maximum(needs[group[group >= 0]], layout.Need.SUSPECT)
         return settings
 
-    def list_published_needs(self, state: State, needs: ByteArray) -> None:
-        """Raise to REQUIRED the `needs` of the groups of the whole grid's `state` that need to be expanded for it."""
-        areas, starts = range(len(self._areas)), self.groups.group_start.tolist()
+    def list_published_needs(self, areas: range, state: State, needs: ByteArray) -> None:
+        """Raise to REQUIRED the `needs` of the groups that must be expanded to describe `state`, which has `areas`."""
+        starts = self.groups.group_start
         for area, tables in zip(areas, split_tables(self.groups.system, state, areas), strict=True):
             contraction.list_published_needs(self._areas[area], self._scratch, tables, needs[starts[area] :])
 
@@ -261,6 +261,7 @@ class ReductionCache:
         if is_expanded is None or not is_expanded.any():
             return self._compact
         if self._latest is None or not np.array_equal(self._latest.is_expanded, is_expanded):
+            self._latest = None  # The next one can then reuse its memory.
             self._latest = Reduction(self._compact.groups, is_expanded)
         return self._latest
 
