@@ -143,7 +143,7 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [model-import](model-import.md) | Reading MATPOWER, pandapower and power-grid-model files |
 | [topology-processor](topology-processor.md) | Node-breaker substations ahead of the estimator; RAW, CGMES and XIIDM; `model check` |
 | [switch-statuses](switch-statuses.md) | Wrong switch statuses that no meter contradicts, and crew reports that last until withdrawn |
-| [substation-cost](substation-cost.md) | Needless expansions, the sparse encoding of versions, and the import's time |
+| [substation-cost](substation-cost.md) | The cost of node-breaker models in versions, what-ifs, past states, alarms and imports |
 | [study-cases](study-cases.md) | Exports for planning tools |
 
 ## Speed
