@@ -30,6 +30,11 @@ def test_a_step_has_the_time_of_its_first_reading(readings):
     assert detect_steps(EARLIER, readings) == [get_time_us(0.03)]
 
 
+def test_a_noisy_reading_before_a_step_does_not_date_it():
+    readings = [(name, 0.03, 120.0) for name in POWER_SENSORS]
+    assert detect_steps(EARLIER, [("p1", 0.0, 112.0), *readings]) == [get_time_us(0.03)]
+
+
 def test_a_step_whose_reports_arrive_in_several_flushes_is_detected():
     batches = [[(name, 0.1 * index, 120.0)] for index, name in enumerate(POWER_SENSORS)]
     assert detect_steps(EARLIER, *batches)

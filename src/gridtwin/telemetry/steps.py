@@ -131,7 +131,9 @@ def _find_step_time_us(arrays: _Arrays, payload: ByteArray, offset: int, steps: 
             and reading["stamp"] & 0xFF == 0
         ):
             for step in steps:
-                is_new = abs(reading["value"] - newest["value"]) < abs(reading["value"] - step["previous_value"])
+                # In a burst of noise, an earlier reading often lies halfway, but rarely near the new value.
+                distance = abs(reading["value"] - step["previous_value"])
+                is_new = distance > max(abs(reading["value"] - newest["value"]) / AGREEMENT_SHARE, newest["jump_limit"])
                 if step["sensor_index"] == sensor and time_us > step["previous_time_us"] and is_new:
                     first_us = time_us
     return int(first_us)
