@@ -43,6 +43,8 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [as-of-lag](as-of-lag.md) | How far the as-of time trails the clock. Its controller was **replaced** by attempt-scheduling. |
 | [attempt-scheduling](attempt-scheduling.md) | Watermarks instead of a timer, and attempts that steps trigger |
 | [tail-of-steps](tail-of-steps.md) | Close steps, false steps, the pause for searches, and frames that are built on arrival |
+| [very-late-gateways](very-late-gateways.md) | Why versions became emptier on a slow host, and a longer lag without positions |
+| [tail-amplifiers](tail-amplifiers.md) | Hedges, failovers and searches that made a late step later, and what did not pay |
 | [accuracy-at-steps](accuracy-at-steps.md) | Why small runs have high error ratios, and the sigmas of a version exactly at a step |
 | [result-shard](result-shard.md) | Storing versions apart from readings |
 | [confirmations](confirmations.md) | Logging manifests and audit records before they are confirmed |

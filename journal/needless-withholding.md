@@ -47,4 +47,4 @@ A tenth of the storm was replayed at 0.5 million readings per second, with versi
 
 So lateness alone empties little, and unequal lateness much: a late gateway is withheld once a punctual neighbour shows a step that it may have missed. No search or explanation causes that loss.
 Only waiting avoids it. But with a lag of 3.5 s and the 1 to 2 s that versions take on such a host, every position and energization is over 5 s old on display, and would have to be withheld instead of a tenth of them.
-The lag stays limited.
+The lag stays limited while gateways are unequally late. With versions 0.1 to 0.2 s apart, equal lateness empties them too, and [the lag follows it](very-late-gateways.md).

@@ -44,3 +44,6 @@ trace of a stall, the watermark had nobody to await and jumped to the present, a
 
 No run had a violation. The rest is the transition: values are withheld from a delay of 2.7 s until the as-of time, which cannot go back, has waited for the gateways.
 Between 1.6 and 2.6 s, and while fewer gateways are late, versions still mix moments and withhold what newer readings supersede.
+
+[A replay](needless-withholding.md#late-gateways-e28) with versions 0.7 s apart lost under 1% to equal lateness. Probably that is because an undeclared flush interval is measured between attempts,
+so that slow versions raise the age at which a gateway is silent. Neither was repeated at full size.
