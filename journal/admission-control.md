@@ -62,6 +62,19 @@ there every gateway was also refused.
   accepts a late acknowledgement, which also cancels the copies that are still queued.
 - A node refused an unsynced batch only after 10 s, which is as long as the gateways wait. It now does so after 5 s.
 
+A full storm with disk stalls of 2.5 s later had such reports again, for flushes that were 27 s old (E28). `experiments/log_shard/stalled_disks` reproduces them with
+750 gateways, whose three disks stall for 2.5 s in every 3.5 s, and follows each transmission:
+
+| The stalls | Result |
+|---|---|
+| Last beyond the gateways' 10 s of waiting | 633 gateways had open flushes, 204 of them without a refusal of one. All were in the replay channel, whose connection was open: they awaited credit, or were being sent on it. 111 gateways had transmitted none of theirs. |
+| End with the traffic | Each of 254,710 transmissions had its response, within 2.94 s. Every batch that a client had accepted was acknowledged 7.7 s after the end. |
+
+So no node dropped or ignored a batch. A client halves its window when acknowledgements are late, sends the newest batch first, and moves what it has not sent for 3 s to replay.
+Replay then gets 0.1 to 0.25M readings/s, by design, since the disks cannot even take the live traffic. The checker counts from the moment at which the client accepted the flush,
+and cannot see that it was never sent. It still reports these flushes. I considered calling `on_refused` for a batch that awaits credit; that would have silenced the checker,
+and told a real gateway nothing, because its waiting batches are in the spool and not in memory.
+
 ## Five times capacity
 
 With packing, one shard on three cores accepts 69M readings/s, and one machine cannot generate five times that. So

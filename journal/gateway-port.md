@@ -76,7 +76,7 @@ TLS, at 9 versions/s on a busy shared machine:
 
 | Change | Effect by itself | Kept |
 |---|---|---|
-| Read and acknowledge unencrypted sockets in two Numba kernels that call `recv` and `send` | 145 to 124, on two replicas of one run | No (`experiments/direct_sockets.patch`, for commit `7e2d96a`): it is a second read path, which gateways with TLS cannot use |
+| Read and acknowledge unencrypted sockets in two Numba kernels that call `recv` and `send` | 145 to 124, on two replicas of one run | Not then (`experiments/direct_sockets.patch`, for commit `7e2d96a`): it was a second read path, which gateways with TLS could not use. [A later form](log-costs.md#entries-batches-and-cache-misses) reads for both. |
 | Reno instead of the host's BBR for the acknowledgements | 124 to 115 in that run, which is near the noise | No: it overrides the host's policy |
 | Group commit every 33 ms instead of 20 | About 15 less | No: 7 ms more mean wait |
 
@@ -89,3 +89,29 @@ With TLS, a quarter-size storm took 120 instead of 46 thousandths of a core for 
 or 22 microseconds more for each batch. In a loop over 500 sessions without sockets, OpenSSL 3.0 alone takes 9 microseconds to decrypt
 1 kB and 7 to encrypt 12 bytes. The kernels would save little of that. Kernel TLS would let them apply unchanged, but
 Python 3.11 cannot enable it, and a record layer of our own is not worth its risk.
+
+## The gateways' end
+
+With TLS, the benchmark's ten gateway processes were saturated. A flush costs a process's event loop 85 µs, and 100 to 130 with TLS: the kernel 20, OpenSSL 20, and most of the rest
+the client's Python. In a tight loop that Python takes 14 µs. The difference is [cache misses](log-costs.md#entries-batches-and-cache-misses), which a real gateway, with one client, does not have.
+
+The runs of 561 / 1,092 and 1,359 / 3,000 ms were single ones, on either side of that limit; I found no commit between them that explains the difference. Two things pushed a process over it:
+the standby handshakes ran during the storm, and **ticks multiplied under load**. A link without a standby, with a lengthened timeout or with a batch over 200 ms old was examined every 40 ms
+instead of every 200, which took 19% of a saturated process.
+
+| Change | Gain by itself |
+|---|---|
+| A link is examined only when a timeout can expire, or during a switch | In an overloaded full storm, ticks then took 9% of the event loops |
+| Due times in one array; an acknowledged gateway's flush postpones its tick | 3% of a process |
+| A gateway leaves the writer only for its standby | Not measured. With TLS one writer cannot take a storm's shard. Half of the gateways that it asked to move had their standby at the other follower, and 350 of 1,500 opened a third connection within 15 s. |
+| The benchmark uses a process for every 375 gateways with TLS | Event loops at 0.50 of a core in the full storm. That is no gain of the product, and the traffic is the same. |
+| The simulator's record by flush, and huge pages | 4%; with TLS, huge pages alone gave 6% |
+
+Together, a process takes 5% less, and 2 to 9% with TLS.
+
+| What failed | Result |
+|---|---|
+| The first form of the slower ticks | The links that awaited a handshake fell into step, and a process starts only one in each tick: 15 a second instead of 25. The handshakes then ran into a full TLS storm, in which no gateway could gather (1,442 / 2,673 ms). Their ticks now have jitter. |
+| Collect a millisecond's writes, or acknowledgements, and handle them in series | No gain, so cold code is not the cause |
+| Sleep between flushes outside `epoll`, so that acknowledgements wake nobody | No gain on either end |
+| `__slots__` for the client's nine classes | 4%, for about 120 lines of names. Not kept. |

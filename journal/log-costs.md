@@ -73,6 +73,36 @@ of 1.0 ms each; the signature takes 0.04 ms. The host's OpenSSL configuration pr
 | A first pass of validation that only surveys a batch | 3.9 to 3.5 ns for each reading, for a second copy of the rules |
 | Keep LLVM from unrolling or vectorizing the packer's short loops | No gain |
 | All reads, then all decryptions | 6.3 to 6.0 µs, and none with TLS, in the bare loop |
+| Store a batch that is wholly due straight into its slots | No gain. Of the table's 10 ns for each reading, decoding takes 4.5, the slots 3, the buckets 1.5 and the scan of pending batches 1. |
 
 Estimated from the profile and not built, in thousandths of a core for each shard: the breaker index from the summaries' pass (20), skipping a summary's batches whose sensors all have newer readings (10),
 slower heartbeats between the followers (8), and no table on a writer whose followers are both healthy (55). The last makes a double fault wait for a rebuild.
+
+## Entries, batches and cache misses
+
+`experiments/log_shard/profiler` samples by CPU time; py-spy had charged waits for a core to whatever woke another thread. Pairs below ran **at the same time** on the same three cores, with
+375 gateways and 1.25M readings/s each. Two equal runs then differ by 1 to 2%, also at a load average of 80.
+
+A load that misses the 2 MB of L2 takes 130 to 170 ns on this machine, whose L3 is shared with other guests. Nearly half of the interpreter's own time in a gateway process is the first load of an attribute. So an
+entry of any size costs its writer 2.2 ms with TLS, and each follower 1.25 ms, of which 0.4 is the synchronous write. No line of that has over 7%.
+
+| Change | Gain by itself |
+|---|---|
+| Several busy writers commit every 30 or 40 ms instead of 20 | With gateways on all three replicas, 0.77 to 0.61 and 0.72 to 0.56 cores. The median acknowledgement takes 10 ms longer, and the p99 as long as before. One writer is unaffected. |
+| `read` and `write` for 64 sockets in one kernel; a whole batch on a plain connection needs no Python | 3% of the writer, in one pair. TLS shares only the reads. |
+| One kernel for the clock checks of prompt batches, instead of about 25 NumPy calls; usage notices travel with the load report | The checks had been 0.2 ms of each entry, and the notices 1 to 2% of each node. Not measured singly. |
+| Huge pages for dense memory, renewed every 15 s | 2.5 to 4.8% of each node, in five pairs |
+| All of these | With one writer, 0.476 to 0.434 and 0.445 to 0.406 cores: 9%. With TLS and 250 gateways, 12%, 4% and 5%; in a fourth pair on starved cores only the new code's gateways spread, and it took 11% more. |
+
+A full storm in the middle of these changes had 7.9 cores of log nodes, within the range of 7.8 to 8.4 before them. **The target of 5.5 is out of reach of changes like these.**
+
+Not built, with the estimate for the full storm:
+
+| Option | Cores | Why not |
+|---|---|---|
+| No table on the writer | 0.3 | After a follower's failure, the writer would read 21 s of its log at the worst moment |
+| Commits every 40 ms for one writer too | 0.4 | Attempts that are not urgent would wait 10 ms longer |
+| Vector instructions for validation and packing | 0.25 | Packing takes 11 of its 17 ns for the older readings of runs, which have six on average |
+| A disk thread without the GIL | 0.15 | The event loop waits for the GIL about once for each entry, but is preempted three times as often |
+
+A past state's scan has no large item either: of 100 ms for half a shard, thinning takes 30, reading 25 and the table 18.
