@@ -1,8 +1,10 @@
 """Measures the estimator's CPU time on recorded frames, and prints digests that show whether its results have changed.
 
     python -m benchmarks.replay.attempts record storm.frames scenarios/storm.toml --end-s 4 --interval-ms 100
+    python -m benchmarks.replay.attempts record-steps storm.frames scenarios/storm.toml --end-s 9
     python -m benchmarks.replay.attempts run storm.frames --worker-count 8
 
+`record-steps` chooses as-of times as the sequencer does for steps.
 All workers share one core, and each has a virtual clock that only its own CPU time and the arrival of messages advance.
 So the critical path is that of workers on their own cores, with messages that take no time. A recording is a
 pickle, so run only your own.
@@ -15,6 +17,7 @@ retain_freed_memory()
 
 import argparse  # noqa: E402
 import asyncio  # noqa: E402
+import copy  # noqa: E402
 import cProfile  # noqa: E402
 import gc  # noqa: E402
 import pickle  # noqa: E402
@@ -30,6 +33,8 @@ from numpy.lib.recfunctions import repack_fields  # noqa: E402
 from xxhash import xxh3_64  # noqa: E402
 
 from benchmarks.replay import scenario  # noqa: E402
+from benchmarks.replay.pipeline import START_US  # noqa: E402
+from benchmarks.replay.step_versions import generate_frames  # noqa: E402
 from benchmarks.replay.workers import IDLE_STEPS_PER_MS  # noqa: E402
 from gridtwin.estimation.boundary.placement import assign_areas  # noqa: E402
 from gridtwin.estimation.compilation import interpret_stages  # noqa: E402
@@ -37,6 +42,8 @@ from gridtwin.estimation.estimator import Estimator  # noqa: E402
 from gridtwin.model.frame import BREAKER_EVIDENCE_DTYPE, EXCLUDED_DTYPE, QUANTITY_DTYPE  # noqa: E402
 from gridtwin.model.state import concatenate_states  # noqa: E402
 from gridtwin.model.storage import load_system, save_system  # noqa: E402
+from gridtwin.simulator.scenario import load_scenario  # noqa: E402
+from gridtwin.simulator.simulation import Simulation  # noqa: E402
 
 DTYPES = {
     "quantities": QUANTITY_DTYPE,
@@ -56,13 +63,25 @@ def record_frames(path, arguments):
     run_attempt = workers.run_attempt
 
     async def run_recorded(as_of_us, frames):
-        attempts.append((as_of_us, pickle.loads(pickle.dumps(frames))))
+        attempts.append((as_of_us, copy.deepcopy(frames)))
         return await run_attempt(as_of_us, frames)
 
     workers.run_attempt = run_recorded
     asyncio.run(replay.run())
-    save_system(replay.simulation.system, get_model_path(path))
-    path.write_bytes(pickle.dumps((replay.simulation.measurement_start_us, attempts)))
+    save_attempts(path, replay.simulation, attempts)
+
+
+def record_step_frames(path, arguments):
+    options = scenario.parse_options(arguments)
+    simulation = Simulation(load_scenario(options.scenario), options.seed, START_US)
+    end_s = min(simulation.scenario.warmup_s + options.end_s, simulation.scenario.length_us / 1e6)
+    attempts = [(as_of_us, copy.deepcopy(frames)) for as_of_us, *_, frames in generate_frames(simulation, end_s)]
+    save_attempts(path, simulation, attempts)
+
+
+def save_attempts(path, simulation, attempts):
+    save_system(simulation.system, get_model_path(path))
+    path.write_bytes(pickle.dumps((simulation.measurement_start_us, attempts)))
 
 
 class _Wait:
@@ -222,5 +241,7 @@ def parse_options():
 if __name__ == "__main__":
     if sys.argv[1:2] == ["record"]:
         record_frames(Path(sys.argv[2]), sys.argv[3:])
+    elif sys.argv[1:2] == ["record-steps"]:
+        record_step_frames(Path(sys.argv[2]), sys.argv[3:])
     else:
         replay_frames(parse_options())

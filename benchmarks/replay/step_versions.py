@@ -10,9 +10,12 @@ from itertools import pairwise
 import numpy as np
 
 from benchmarks.replay.fleet import GatewayFleet
-from benchmarks.replay.pipeline import START_US, Pipeline, PipelineOptions
+from benchmarks.replay.pipeline import START_US
+from benchmarks.replay.workers import WorkerGroup
 from gridtwin.simulator.scenario import load_scenario
 from gridtwin.simulator.simulation import Simulation
+from gridtwin.telemetry.layout import TableLayout
+from gridtwin.telemetry.table import TelemetryTable
 from gridtwin.verification.accuracy import RESOLUTIONS
 from gridtwin.verification.field import flatten_tables, get_reference_grid, get_true_quantities
 from gridtwin.verification.network import get_kind_offsets
@@ -39,26 +42,31 @@ def compute_outlier_fraction(simulation, state, as_of_us):
     return is_outlier[np.isfinite(error)].mean()
 
 
-async def measure_outlier_fractions(simulation, end_s, interval_ms=None):
-    """Return the outlier fractions of the first versions after a power flow, and those of the others."""
+def generate_frames(simulation, end_s, interval_ms=None):
+    """Yield each attempt's as-of time, the next one's, whether a power flow has preceded it, and its frames."""
     start_us, end_us = START_US + 2_000_000, START_US + round(end_s * 1e6)
     flows_us = np.asarray(simulation.flow_times_us)
     flows_us = flows_us[(flows_us > start_us) & (flows_us < end_us)]
     times_us = range(start_us, end_us, interval_ms * 1000) if interval_ms else list_step_as_of_times_us(flows_us)
     fleet = GatewayFleet(simulation, 0.0, np.random.default_rng(0), np.inf)
-    pipeline, areas = Pipeline(simulation, PipelineOptions(), fleet), range(simulation.system.partition.area_count)
-    first_fractions, other_fractions, previous_us = [], [], 0
+    areas = range(simulation.system.partition.area_count)
+    table, previous_us = TelemetryTable(TableLayout(simulation.system), areas, 1), 0
     for as_of_us, next_us in pairwise(times_us):
         for entry in fleet.take_entries(as_of_us + LAG_US):
-            pipeline.table.add_entry(entry)
-        frames = dict(enumerate(pipeline.table.build_frames(areas, as_of_us)))
-        state = await pipeline.workers.run_attempt(as_of_us, frames)
-        pipeline.workers.run_deferred_searches(2 * (next_us - as_of_us) / 1e3)
+            table.add_entry(entry)
+        is_first, previous_us = ((previous_us < flows_us) & (flows_us <= as_of_us)).any(), as_of_us
+        yield as_of_us, next_us, is_first, dict(enumerate(table.build_frames(areas, as_of_us)))
+
+
+async def measure_outlier_fractions(simulation, end_s, interval_ms=None):
+    """Return the outlier fractions of the first versions after a power flow, and those of the others."""
+    workers, first_fractions, other_fractions = WorkerGroup(simulation.system, 1, None), [], []
+    for as_of_us, next_us, is_first, frames in generate_frames(simulation, end_s, interval_ms):
+        state = await workers.run_attempt(as_of_us, frames)
+        workers.run_deferred_searches(2 * (next_us - as_of_us) / 1e3)
         if as_of_us >= simulation.measurement_start_us:
-            is_first = ((previous_us < flows_us) & (flows_us <= as_of_us)).any()
             fraction = compute_outlier_fraction(simulation, state, as_of_us)
             (first_fractions if is_first else other_fractions).append(fraction)
-        previous_us = as_of_us
     return first_fractions, other_fractions
 
 

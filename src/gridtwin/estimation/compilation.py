@@ -53,14 +53,18 @@ def load_kernel(kernel: Callable[..., Any], *arguments: Any) -> None:
 @contextmanager
 def interpret_stages() -> Iterator[None]:
     """Have Python execute the stages, so that a profiler or a test's patch sees the kernels that they call."""
-    previous = {call: call.func for call in _calls}
-    for call, target in previous.items():
-        _redirect_calls(call, _stages.get(vars(call)["__wrapped__"]) or partial(_call_visibly, target))
+    targets = [
+        (call, call.func, _stages.get(vars(call)["__wrapped__"]) or partial(_call_visibly, call.func))
+        for call in _calls
+    ]
+    for call, _, temporary in targets:
+        _redirect_calls(call, temporary)
     try:
         yield
     finally:
-        for call, target in previous.items():
-            _redirect_calls(call, target)
+        for call, previous, temporary in targets:
+            if call.func is temporary:  # Otherwise its first call has bound it meanwhile.
+                _redirect_calls(call, previous)
 
 
 def _call_visibly(kernel: Callable[..., Any], *arguments: Any) -> Any:

@@ -19,7 +19,8 @@ from gridtwin.estimation.compilation import compile_inline
 
 TILE_SIZE = 8
 HAS_WIDE_REGISTERS = "+avx512f" in (numba.config.CPU_FEATURES or get_host_cpu_features())
-"""Whether two tiles fit in the registers."""
+"""Whether two tiles fit in the registers. Otherwise half of one does."""
+_FIRST_ROWS = "01234567" if HAS_WIDE_REGISTERS else "0123"
 Tile = NewType("Tile", object)
 Strip: TypeAlias = tuple[FloatArray, int, int]
 """An array, the offset of a row of TILE_SIZE doubles in it, and the stride to the next row."""
@@ -112,21 +113,18 @@ def _transpose_tile(_context: Any, _tile: Any) -> Any:
 
 
 def _subtract_outer_product(
-    _context: Any, _tile: Any, left: Any, _left_offset: Any, _stride: Any, right: Any, _right_offset: Any
+    _context: Any, _tile: Any, left: Any, _left_offset: Any, _stride: Any, right: Any, _right_offset: Any, changed: Any
 ) -> Any:
     def generate_code(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
-        column, address = (
-            _locate_item(context, builder, left, *arguments[1:3]),
-            _locate_item(context, builder, right, *arguments[4:]),
-        )
+        rows, column = _unpack_rows(builder, arguments[0]), _locate_item(context, builder, left, *arguments[1:3])
+        address = _locate_item(context, builder, right, *arguments[4:6])
         row = builder.load(builder.bitcast(address, _ROW.as_pointer()), align=8)
-        rows = enumerate(_unpack_rows(builder, arguments[0]))
-        return _pack_rows(
-            builder,
-            [_subtract_multiple(builder, old, _advance(builder, column, arguments[3], i), row) for i, old in rows],
-        )
+        for index in map(int, changed.literal_value):
+            rows[index] = _subtract_multiple(builder, rows[index], _advance(builder, column, arguments[3], index), row)
+        return _pack_rows(builder, rows)
 
-    return _TILE(_TILE, left, _INTEGER, _INTEGER, right, _INTEGER), generate_code
+    signature = _TILE(_TILE, left, _INTEGER, _INTEGER, right, _INTEGER, changed)
+    return (signature, generate_code) if isinstance(changed, types.StringLiteral) else None
 
 
 def _solve_triangle(
@@ -156,9 +154,11 @@ store_tile = cast(Callable[[FloatArray, int, int, Tile], None], extending.intrin
 negate_tile = cast(Callable[[Tile], Tile], extending.intrinsic(_negate_tile))
 transpose_tile = cast(Callable[[Tile], Tile], extending.intrinsic(_transpose_tile))
 subtract_outer_product = cast(
-    Callable[[Tile, FloatArray, int, int, FloatArray, int], Tile], extending.intrinsic(_subtract_outer_product)
+    Callable[[Tile, FloatArray, int, int, FloatArray, int, str], Tile],
+    extending.intrinsic(prefer_literal=True)(_subtract_outer_product),
 )
-"""Subtracts the product of a column (array, offset, stride) and a contiguous row (array, offset)."""
+"""Subtracts the product of a column (array, offset, stride) and a contiguous row (array, offset), from the rows that
+the last literal lists."""
 solve_triangle = cast(
     Callable[[Tile, FloatArray, int, int, FloatArray, int, bool], Tile],
     extending.intrinsic(prefer_literal=True)(_solve_triangle),
@@ -168,11 +168,30 @@ The inverses of its diagonal are given apart (array, offset)."""
 
 
 @compile_inline
+def _subtract_outer_products(tile: Tile, left: Strip, step: int, right: Strip, count: int) -> Tile:
+    """Each of the `count` columns of `left` has the stride of `left`, and starts `step` after the previous one."""
+    (columns, first, stride), (rows, offset, row_stride) = left, right
+    for index in range(count):
+        tile = subtract_outer_product(
+            tile, columns, first + index * step, stride, rows, offset + index * row_stride, _FIRST_ROWS
+        )
+    for index in range(0 if HAS_WIDE_REGISTERS else count):
+        tile = subtract_outer_product(
+            tile, columns, first + index * step, stride, rows, offset + index * row_stride, "4567"
+        )
+    return tile
+
+
+@compile_inline
+def subtract_product(tile: Tile, left: Strip, right: Strip, row_count: int) -> Tile:
+    """Return `tile` - `left` `right`. `left` has TILE_SIZE rows of `row_count` doubles."""
+    return _subtract_outer_products(tile, left, 1, right, row_count)
+
+
+@compile_inline
 def subtract_transposed_product(tile: Tile, left: Strip, right: Strip, row_count: int) -> Tile:
     """Return `tile` - `left`' `right`, for strips of `row_count` rows."""
-    for row in range(row_count):
-        tile = subtract_outer_product(tile, left[0], left[1] + row * left[2], 1, right[0], right[1] + row * right[2])
-    return tile
+    return _subtract_outer_products(tile, (left[0], left[1], 1), left[2], right, row_count)
 
 
 @compile_inline
@@ -183,18 +202,10 @@ def store_negated_products(left: Strip, right: Strip, gap: int, row_count: int, 
         low = high = create_zero_tile()
         for row in range(row_count):
             column, line = left[1] + row * left[2], offset + index * gap + row * stride
-            low = subtract_outer_product(low, left[0], column, 1, array, line)
-            high = subtract_outer_product(high, left[0], column, 1, array, line + gap)
+            low = subtract_outer_product(low, left[0], column, 1, array, line, "01234567")
+            high = subtract_outer_product(high, left[0], column, 1, array, line + gap, "01234567")
         store_tile(output, first + TILE_SIZE * index, output_stride, low)
         store_tile(output, first + TILE_SIZE * (index + 1), output_stride, high)
     for index in range(count & ~1 if HAS_WIDE_REGISTERS else 0, count):
         tile = subtract_transposed_product(create_zero_tile(), left, (array, offset + index * gap, stride), row_count)
         store_tile(output, first + TILE_SIZE * index, output_stride, tile)
-
-
-@compile_inline
-def subtract_product(tile: Tile, left: Strip, right: Strip, row_count: int) -> Tile:
-    """Return `tile` - `left` `right`. `left` has TILE_SIZE rows of `row_count` doubles."""
-    for row in range(row_count):
-        tile = subtract_outer_product(tile, left[0], left[1] + row, left[2], right[0], right[1] + row * right[2])
-    return tile
