@@ -161,6 +161,7 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [where-the-time-goes](where-the-time-goes.md) | The storm by phase and by cause of delay, beside the limit, after each large change |
 | [attempt-latency](attempt-latency.md) | Shortening an attempt |
 | [column-tables](column-tables.md) | Vectorized passes, tie briefs, huge pages and fewer wakes; designs for fewer hops that were not built |
+| [tiled-fronts](tiled-fronts.md) | The merge tree in register tiles, ends by column, a start from flow readings; why prefetching gains little |
 | [stage-kernels](stage-kernels.md) | Structs, stages and vectors in an attempt; its roofline; why no factorization is held |
 | [searches-at-full-size](searches-at-full-size.md) | Searches at 38,000 buses; continued in idle-searches |
 | [idle-searches](idle-searches.md) | Searching only while a worker waits |

@@ -90,6 +90,8 @@ The price is that a neighbour's sigmas cover a *second* fault beside a marginal 
 
 ## What stands in the way
 
+[Tiled fronts](tiled-fronts.md) continues from this list.
+
 The profile is flat. Of about 40 ms on this machine, the tree takes 10, the areas' sparse solves 7, Python 8, passes over ends 5, and passes over rows 6.
 
 - **The tree** spends 4 ms in products and 6 in copying, packing and scattering. Products that work on the packed blocks could save about 3.

@@ -69,4 +69,15 @@ By the worst of three runs, p99 did not improve. The medians did, and so did wha
 
 ## The estimator's attempt in 0.5.0
 
-[stage-kernels](stage-kernels.md) has the bound of each part of an attempt, 14 ms in all for one of 8 workers, beside the 47 ms that it takes on a full machine.
+For one of 8 workers in a replay of the storm, without searches, frames and encoding. It takes 32 to 40 ms, depending on the machine's load; the parts are a profile's shares of 32.
+[stage-kernels](stage-kernels.md) counts the operations, and [tiled-fronts](tiled-fronts.md) the bytes.
+
+| Part | Needs | Bound, ms | Takes, ms |
+|---|---|---|---|
+| Merge tree | 125 Mflop at 35 Gflop/s; 10 MB | 3.6 | 6.2 |
+| Areas' equations and sparse solves | For each area 23,000 block products; 20 MB | 3.0 | 6.2 |
+| Passes over rows, ends and buses | 45 MB at 10.5 GB/s | 4.3 | 11.5 |
+| Python, NumPy and `malloc` | | 0 | 8.1 |
+| **Total** | | **10.9** | **32** |
+
+The slowest worker takes 5 ms more, and the critical path another 5, without the time of messages.
