@@ -17,7 +17,7 @@ That still leaves about 2%. `perf` adds 2 to 5%, so no compared run had it. Smal
 | `normal.toml`, on a quieter machine | 36.3, 31.9 | 42.8, 37.4 | 48.6, 42.1 |
 | `storm_poisson.toml`, likewise | 36.5, 32.0 | 43.0, 37.3 | 47.0, 40.4 |
 
-**A step costs little.** Every attempt of these replays took one round, and one with steps took about 3 ms more than one without. What a step waits for is the fixed cost of 300 areas.
+**A step costs little.** Every attempt of these replays took one round, and one with steps took 3 to 4 ms more than one without. What a step waits for is the fixed cost of 300 areas.
 
 ## What each change gained by itself
 
@@ -85,7 +85,7 @@ That fit counts only if it reaches every bus, converges and leaves no residual o
 | After, with the profiler on, earlier | 7.3 | 4.3 |
 
 The ratio rises with the machine's load, so only the second and third rows compare. The goal of 4 is met, and that of 15 is not: it leaves 0.45 ms for each area, of which the frame's vote, loading and labels alone take 0.4.
-A second round, which four of five warm estimates took, costs a fifth of their time.
+A second round, which four of five warm estimates took, costs about 15% of their time.
 
 ## What else failed, or was not built
 

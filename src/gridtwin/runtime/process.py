@@ -37,7 +37,7 @@ def configure_environment() -> None:
     """Make BLAS single-threaded. Call this before importing NumPy or Numba."""
     for variable in THREAD_COUNT_VARIABLES:
         os.environ.setdefault(variable, "1")
-    # OpenBLAS selects by model number, which hypervisors hide, and then runs the merges at half the speed.
+    # OpenBLAS selects by model number, which hypervisors hide, and then runs dense products at half the speed.
     if AVX512_FLAGS.issubset(_read_processor_flags()):
         os.environ.setdefault("OPENBLAS_CORETYPE", "SkylakeX")
 
