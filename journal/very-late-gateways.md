@@ -26,7 +26,7 @@ A wrong position may show for 5 s. That is divided into 2 s of flush interval, 1
 | A higher limit, with the existing rule for positions whose evidence would expire on display | A stuck status has fresh evidence, and would show for its search's time plus 3.7 s. An observed energization has no age. |
 | A higher limit if no gateway flushes slowly | The same fault, and real fleets have slow gateways |
 | A higher limit whenever the watermark asks for it, without positions | 4% of late gateways would take every position from the other 96% |
-| **A higher limit, without positions, while three quarters of the gateways are over 2.6 s late** | Chosen. At that delay their positions were already withheld, so at most a quarter of the positions are lost. |
+| **A higher limit, without positions, while three quarters of the gateways are over 2.6 s late** | Chosen. With frequent versions, their positions were already withheld at that delay. With slow versions it costs positions; see the results. |
 
 Such a version has no position except crew reports, no energization, and no voltage of 0. Its other values hold at its as-of time, which is all that their labels claim. The limit of 3.5 s leaves 1.5 s before a version is stale.
 
@@ -41,6 +41,11 @@ trace of a stall, the watermark had nobody to await and jumped to the present, a
 | after | 2.1% | 97.9% | 1.7 | 3.8 | 99.8% |
 | Also both other disturbances, with stops of 100 ms: before | 5.2% | 95.3% | 18.1 | 8.8 | 98.9% |
 | after | 1.2% | 98.8% | 8.1 | 6.3 | 99.6% |
+| `starved_gateways.toml`, seed 11, with 1,200 buses and versions 0.6 s apart: before | | 84.0% | 9.6 | 380 | |
+| after | | 93.5% | 5.1 | 27 | |
+
+**The price shows in the last pair.** Of 368 steps, 189 never showed instead of 57, because no operation of a breaker does during the extension. Before, many were shown about 4 s late, with a wrong position for up to
+4.0 s and a wrong energization for 2.5; now those times are 2.9 s and 0. [Earlier runs](late-gateways.md) of that scenario had exceeded the 5 s. Other changes to the estimator also lie between the two runs.
 
 No run had a violation. The rest is the transition: values are withheld from a delay of 2.7 s until the as-of time, which cannot go back, has waited for the gateways.
 Between 1.6 and 2.6 s, and while fewer gateways are late, versions still mix moments and withhold what newer readings supersede.

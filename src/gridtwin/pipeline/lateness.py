@@ -18,7 +18,7 @@ MIN_VERY_LATE_SHARE = 0.75
 class LagLimit:
     """The limit is extended while most gateways are so late that they would count as silent at the usual one.
 
-    Their positions are lost either way, and the extension keeps their analog values.
+    The extension keeps their analog values, and gives up all positions, which could be shown wrong for too long.
     """
 
     def __init__(self, min_lag_us: int) -> None:
