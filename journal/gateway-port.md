@@ -111,7 +111,7 @@ Together, a process takes 5% less, and 2 to 9% with TLS.
 
 | What failed | Result |
 |---|---|
-| The first form of the slower ticks | The links that awaited a handshake fell into step, and a process starts only one in each tick: 15 a second instead of 25. The handshakes then ran into a full TLS storm, in which no gateway could gather (1,442 / 2,673 ms). Their ticks now have jitter. |
+| The first form of the slower ticks | The links that awaited a handshake fell into step, and a process starts only one in each tick: 15 a second instead of 25. Their ticks now have jitter. Two full TLS storms had this fault, and took 1,442 / 2,673 and 1,293 / 2,043 ms with all replicas writing. In the second the simulator was on time, and log nodes took 10.0 cores and waited for 6.7 more, so the machine may be too small in any case. |
 | Collect a millisecond's writes, or acknowledgements, and handle them in series | No gain, so cold code is not the cause |
 | Sleep between flushes outside `epoll`, so that acknowledgements wake nobody | No gain on either end |
 | `__slots__` for the client's nine classes | 4%, for about 120 lines of names. Not kept. |
