@@ -81,3 +81,22 @@ For one of 8 workers in a replay of the storm, without searches, frames and enco
 | **Total** | | **10.9** | **32** |
 
 The slowest worker takes 5 ms more, and the critical path another 5, without the time of messages.
+
+## Scheduling and publication in 0.5.0
+
+Medians of the versions that show a step, for the last node, in ms; one run each at full size. The limits are those of [where-the-time-goes](where-the-time-goes.md#the-limit).
+
+| Stage | Limit | A normal day (`e70ebad4`, seed 9404) | The storm (`5b6edb1b`, seed 9406) |
+|---|---|---|---|
+| The last flush is sent | 100 | 100 | 99 |
+| It is visible | 5 | 16 | 31 |
+| Frames and loading | 8 | 15 | 20 |
+| Solve and labels | 20 | 47 | 65 |
+| Encoding and store | 13, with the next three | 14 | 17 |
+| Commit | | 16 | 21 |
+| The API nodes' last write | | 7 | 13 |
+| The last client | | 27 | 33 |
+| **Sum** | **146** | **242** | **299** |
+| Freshness p50 / p99 | | 183 / 258 | 239 / 429 |
+
+Publication is five to six times its limit, and two fifths of it is the benchmark's 30 clients in each process. [No single change](tail-amplifiers.md#5-what-was-not-built) that was examined removes more than 8 ms.

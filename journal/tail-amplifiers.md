@@ -77,6 +77,7 @@ Neither gain exceeds the machine's noise. The shorter pause was dropped: the int
 | The next frames during the solve, under continuous steps | On paper, the interval falls by 30 ms | A quarter more attempts, on a machine whose cores are full |
 | Periodic attempts every 300 ms | On paper, 14% fewer attempts on a normal day | It adds 100 ms to the gap after a failure |
 | A faster encoding | 7% of a worker's CPU: zstd 2.2, varints 1.7, quantization 1.4 | At most 2 ms |
+| One TLS record for each update, instead of one for each area | 45 updates take 5.3 ms of CPU, against 4.8 | No gain. The 21 ms of a storm with TLS are unexplained. |
 | A faster client | 30 clients of one benchmark process take 27 to 33 ms for a step's version. The profile is flat: sockets 25%, decoding 18%, and the benchmark's own checks 24%. | Operators do not share a process |
 
 **A wrong guess about the disk.** The scanners' summaries are never synced, so the kernel writes them in bursts. In a test, a burst of 100 MB delayed a synchronous write by 75 to 84 ms, against 11 to 14 when the same bytes were
