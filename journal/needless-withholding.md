@@ -34,6 +34,13 @@ The first two together raise those 46 instances from 91.8 to 93.0%, and a replay
 - **Lasting conflicts on `case89pegase` with few sensors** (460031, 460068). The whole grid's solve has a residual of 30 to 600 sigma that no region's has, once with a leverage of 15, which no exact variance permits.
   The buses around it stay unknown. Not traced further.
 
+## A lasting false value in seed 16
+
+A Q meter with a deadband doubles at 5.0 s, and only slow scans check it. Its step of 31 Mvar gives the flow a sigma of 8 Mvar. By 7.65 s the step is gone from the evidence, although the reading is unchanged.
+Only the filter for bursts removes steps, and it then keeps the stepped value as the fact, so no later reading shows the step again. The sigma falls to 1.3 Mvar, and the value is false for 11 s.
+The code before these changes, replayed up to 13 s, does not have this error but another of 1.05 s; why they differ was not traced. A likely fix keeps the revoked step's size for the protection levels,
+until a clean reading has returned to the earlier value. It was not tried.
+
 ## Late gateways (E28)
 
 A tenth of the storm was replayed at 0.5 million readings per second, with versions 0.7 s apart and eight interleaved groups of gateways. The figures are for the first 5 s, before its outages.
