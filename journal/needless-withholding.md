@@ -26,6 +26,20 @@ The first two together raise those 46 instances from 91.8 to 93.0%, and a replay
 
 **Not adopted.** The significance of a failed gateway includes the noise of all its readings, so 8 sigma means little. Subtracting that changed none of the disputes that were traced, and was removed.
 
+## Results
+
+| Single runs | Before | After |
+|---|---|---|
+| Mean coverage of 261 instances, used in development, % | 97.36 | 97.76 |
+| Of the first 1,203, which include those | Not measured | 97.45 |
+| All 2,000: coverage of all values, %; instances under 95% | 98.0; 308 | 98.1; 289 |
+| `field_pegase` 2201 on a cluster: coverage, %; violations | 93.7; 12 | 94.8; 0 |
+| Its longest wrong position, s | 5.9 | 2.8 |
+| A replay of the unused seed 16: coverage, %; lasting false values | Not measured | 92.9; 6 |
+
+The 2,000 have as many wrong answers of each kind as before; their mean was not computed. **Neither coverage target is shown to hold,** and the gain is probably smaller outside the instances of development.
+The runs after include other changes of the same release. `field_storm` did not run.
+
 ## What remains
 
 - **Most disputes are still false.** Of the 45 gateways that cost `field_pegase` most, 4 had failed. One search that blames a gateway by over 8 sigma starts a dispute of 13 s, and under slow scans a step often
