@@ -120,6 +120,7 @@ END_DTYPE = np.dtype(
         ("is_doubted", "?"),  # Its sensor says closed but may be stuck, so `report` is UNREPORTED.
         ("may_be_cut", "?"),  # Likewise, because it lies between live and dead buses.
         ("is_between_flows", "?"),  # Its flow has ended, and later ones on both sides rule out a stopped injection.
+        ("has_fitting_angles", "?"),  # It is doubted, but an opening needs a line error too. No conflict is listed.
         ("cut_evidence", "u1"),  # While it may be cut, a code for what the readings say about its two buses.
         ("has_been_closed", "?"),  # By a report or, without a breaker sensor, in the model.
         ("is_inferred_open", "?"),  # Flows have shown its branch open without a report, and not closed since.

@@ -476,7 +476,9 @@ def label_breakers(tables: Tables, tie_table: RecordArray, evidence: RecordArray
             is_refuted = published & select_hypotheses(ends, index // 2, ALL_HYPOTHESES) == 0
             is_suspected = end.may_be_cut or (end.is_doubted and far_end.report != OPEN)
             is_refuted |= end.is_refuted or (is_suspected and published & layout.BOTH_CLOSED == 0)
-            is_refuted |= end.is_doubted and end.is_between_flows and far_end.report != OPEN
+            is_refuted |= (
+                end.is_doubted and end.is_between_flows and far_end.report != OPEN and not end.has_fitting_angles
+            )
             target.reason = _NO_EVIDENCE if reported == UNREPORTED else _CONTRADICTED
             target.flags = _CONFLICT * (
                 reported != UNREPORTED and end.silence_us == 0 and (is_refuted or _is_opening_disputed(tables, index))
