@@ -81,7 +81,7 @@ Whole replays of both seeds, traced value by value, had four causes. The first g
 
 | Wrong answer | Cause | Fix | Test |
 |---|---|---|---|
-| Seed 2: a dead bay was live for 2.8 s | An ended flow's breakers count as closed if the angles at the line's ends agree. That test allowed for noise only, and the opening moved the angles by 0.00007 rad, less than errors of the other lines do. | It has the same tolerance as the test for an opening | `test_small_ended_flows.py` |
+| Seed 2: a dead bay was live for 2.8 s | An ended flow's breakers count as closed if the angles at the line's ends agree. That test allowed for noise only, and the opening moved the angles by 0.00007 rad, less than errors of the other lines do. | It has the same tolerance as the test for an opening | `test_small_ended_flows.py`. That listed three correct breakers as contradicted when a resynchronization ended their small flows, so angles that pass only the old test now leave the position unknown without a conflict. |
 | Seed 3: ten values were false for 1.1 s after an expansion | The new estimator had no conclusion, and so none of its sigmas. The held sigmas spared zero injections, and a checkpoint lists only some values. | An adopted state's sigmas hold until the area's first search, which a doubted zero injection or parameter now requests. Held sigmas apply to zero injections. | `test_handover_sigmas.py` |
 | Both seeds: a node's injection was 0 ± 0 beside a load that the model lacks, for 1.1 to 1.4 s | The section's injection had a sigma of 5 MW, but only the node of the known load got it | Every node of the section gets it, if it exceeds 1 MW and the meter's noise | `test_injection_doubts.py` |
 | Seed 3: false flows for up to 3.3 s | A line trips between two frozen gateways, one of them with noise. Substations have no part in it. | None: it is E29 | `tests/known_bugs/test_substations.py` |
