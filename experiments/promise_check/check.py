@@ -201,9 +201,9 @@ def main():
     for start_s, end_s, command, exit_code, output in record["commands"]:
         print(f"{start_s:.0f}-{end_s:.0f} s", *command[:2], f"{exit_code=}", output[-400:] if exit_code else "")
     for name in ("errors", "exits", "unhealthy", "client_failures"):
-        print(f"{len(record[name])} {name}:", *(str(item)[:300] for item in record[name][:12]), sep="\n  ")
+        print(f"{len(record[name])} {name}:", *(str(item)[:220] for item in record[name][:4]), sep="\n  ")
     for name, texts in findings.items():
-        print(f"FINDING {name}: {len(texts)}", *texts[:: max(len(texts) // 6, 1)], sep="\n  ")
+        print(f"FINDING {name}: {len(texts)}", *(text[:260] for text in texts[:: max(len(texts) // 6, 1)]), sep="\n  ")
     return bool(findings)
 
 

@@ -105,7 +105,7 @@ def check_positions(run, counts):
 def find_delivery_times(run, gateways, sent_s):
     """Return the earliest time at which the cluster can have had what was handed to a client at `sent_s`."""
     for fault in (item for item in run.field.gateway_faults if item.kind == "silence"):
-        is_held = np.isin(gateways, list(fault.delays_s)) & (sent_s > fault.start_s + 0.01) & (sent_s < fault.end_s)
+        is_held = np.isin(gateways, list(fault.delays_s)) & (sent_s > fault.start_s + 0.5) & (sent_s < fault.end_s)
         sent_s = np.where(is_held, fault.end_s, sent_s)
     return sent_s
 
@@ -141,6 +141,9 @@ def check_evidence(run, counts):
     times_s = sent["time_us"] / 1e6 - run.start_s
     delivered_s = find_delivery_times(run, gateways[sent["sensor"]], sent["at_s"])
     claims = np.array([(row[0], row[1], row[5] / 1e6 - run.start_s) for row in run.gateway_records["sent"] if row[5]])
+    if run.record["mode"] != "encoded":  # GatewayClient makes its own claims, at the time that they name.
+        ends = [(row[7] / 1e6 - run.start_s, row[1]) for row in run.gateway_records["acknowledged"]]
+        claims = np.vstack([claims, np.array(ends)[:, [0, 1, 0]]])
     claims[:, 0] = find_delivery_times(run, claims[:, 1], claims[:, 0])
     for snapshot in list_snapshots(run):
         window = slice(*np.searchsorted(times_s, [snapshot.as_of_s - MAX_AGE_S - 1e-4, snapshot.as_of_s + 1e-4]))
@@ -194,12 +197,17 @@ def check_agreement(run, counts):
 
 def check_revisions(run, counts):
     """Once every reading has arrived, a past state shows its own time, unless a gateway process was stopped then."""
-    stops = [item[:2] for item in run.record["faults"] if item[3].startswith("gateways")]
+    ticks = np.array([(row[1], row[5] / 1e6 - run.start_s) for row in run.gateway_records["sent"] if row[5]])
+    kills_s = [item[0] for item in run.record["faults"] if item[2] == "kill" and item[3].startswith("gateways")]
     conflicts = [(sensor, time_us / 1e6 - run.start_s) for sensor, time_us in find_conflicts(run.acknowledged)]
     for time_s, known_at, snapshot in run.past_states:
         if snapshot.version != known_at or abs(snapshot.as_of_s - time_s) > 1e-5:
             yield f"P4 past state: {time_s=} {known_at=} names version={snapshot.version} as_of_s={snapshot.as_of_s}"
-        if known_at != run.record["final_version"] or any(start - 1 < time_s < end + 8 for start, end in stops):
+        is_stopped = any(-3 < time_s - kill_s < 1 for kill_s in kills_s) or any(
+            len(set(ticks[(end_s - 0.5 < ticks[:, 1]) & (ticks[:, 1] <= end_s), 0])) < run.field.gateway_count
+            for end_s in np.arange(time_s - 2, time_s + 0.1, 0.5)
+        )
+        if known_at != run.record["final_version"] or is_stopped:
             continue
         counts["revised_states"] += 1
         if (known_share := np.isfinite(snapshot.cells["value"]).mean()) < 0.9:

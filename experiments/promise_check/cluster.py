@@ -22,6 +22,12 @@ def apply_rules(rules):
     subprocess.run(["nft", "-f", "-"], input=rules + "\n", text=True, check=True)
 
 
+def add_host_addresses():
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    for host in (*HOSTS, ADDED_HOST):
+        subprocess.run(["ip", "address", "add", host, "dev", "lo"], check=True)
+
+
 class Cluster:
     def __init__(self, directory):
         self.directory, self.path, self.nodes, self.processes = directory, directory / "grid", {}, {}
@@ -43,9 +49,7 @@ class Cluster:
         return export_path / tomllib.loads((export_path / "cluster.toml").read_text())["data_directory"] / name
 
     async def create_cluster(self, model_arguments):
-        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-        for host in (*HOSTS, ADDED_HOST):
-            subprocess.run(["ip", "address", "add", host, "dev", "lo"], check=True)
+        add_host_addresses()
         counts = [text for name, count in NODE_COUNTS.items() for text in (f"--{name}", count)]
         options = ["--hosts", ",".join(HOSTS), "--tls", "--areas", 8, *counts]
         if not await self.run_command("cluster", "init", self.path, *model_arguments, *options):

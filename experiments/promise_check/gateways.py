@@ -16,6 +16,7 @@ from pathlib import Path
 import numpy as np
 
 from gridtwin.client.gateway import GatewayClient
+from gridtwin.runtime.config import Address
 from gridtwin.runtime.profile import load_gateway_profiles
 
 PROCESS_COUNT = 3
@@ -93,14 +94,14 @@ class Gateway:
             )
 
         self.servers.append(await asyncio.start_server(serve_connection, host, 0))
-        return host, self.servers[-1].sockets[0].getsockname()[1]
+        return Address(host, self.servers[-1].sockets[0].getsockname()[1])
 
     async def open_client(self, directory):
         name = f"gw-{self.index}"
         profile = load_gateway_profiles(directory / "grid/clients/gateways.toml")[name]
         addresses = profile.addresses
         if self.mode == "proxied":
-            addresses = [await self.start_proxy(*address) for address in addresses]
+            addresses = [await self.start_proxy(address.host, address.port) for address in addresses]
         self.client = GatewayClient(
             name,
             profile.credential,

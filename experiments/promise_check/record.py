@@ -17,11 +17,11 @@ from pathlib import Path
 
 import numpy as np
 
-from experiments.promise_check.readings import find_conflicts, load_gateway_records
 from experiments.promise_check.clients import Clients
 from experiments.promise_check.cluster import ADDED_HOST, HOSTS, Cluster
 from experiments.promise_check.field import Field
 from experiments.promise_check.gateways import PROCESS_COUNT
+from experiments.promise_check.readings import find_conflicts, load_gateway_records
 from gridtwin.errors import GridtwinError
 
 MODES = ("encoded", "direct", "proxied")
@@ -29,6 +29,7 @@ ROLES = ("log", "log", "log", "worker", "worker", "sequencer", "etcd", "etcd", "
 ACTIONS = ("kill", "pause", "both", "inbound", "outbound", "wipe", "old_disk")
 DISK_ACTIONS = ("wipe", "old_disk")
 DURATIONS_S = (0.3, 1, 2, 4, 7)
+LONG_OUTAGE_S = 80
 
 
 class Run(Clients):
@@ -100,10 +101,18 @@ class Run(Clients):
         self.record["faults"].append((round(start_s, 1), round(self.get_time_s(), 1), action, f"gateways-{index}"))
         self.busy.remove(index)
 
+    async def lose_members(self):
+        """A log replica and an etcd member stay away until spares may have replaced them."""
+        await self.sleep_until(0.4 * self.field.duration_s)
+        names = (f"{prefix}-{self.field.seed % 3}" for prefix in ("log-0", "etcd"))
+        await asyncio.gather(*(self.inject_node_fault("kill", name, LONG_OUTAGE_S) for name in names))
+
     async def inject_faults(self):
         random, nodes = self.fault_random, self.cluster.nodes
         await self.sleep_until(8)
         async with asyncio.TaskGroup() as group:
+            if self.field.seed % 2:
+                group.create_task(self.lose_members())
             while self.get_time_s() < self.field.duration_s - 25:
                 draw, duration_s, action = random.random(), random.choice(DURATIONS_S), str(random.choice(ACTIONS))
                 role, names = random.choice(ROLES), []
@@ -120,12 +129,26 @@ class Run(Clients):
                     group.create_task(self.inject_node_fault(action, name, duration_s))
                 await asyncio.sleep(random.exponential(self.fault_interval_s))
 
-    async def repeat_command(self, *arguments):
-        for _ in range(3):
+    async def repeat_command(self, *arguments, attempt_count=3):
+        for _ in range(attempt_count):
             start_s = self.get_time_s()
             is_done = await self.cluster.run_command(*arguments)
             self.record["commands"].append((start_s, self.get_time_s(), *self.cluster.commands[-1]))
             if is_done:
+                return True
+        return False
+
+    async def add_shard(self, exports):
+        """A failed command may have added the shard, and then the guide asks for `export-host` instead of a repetition."""
+        cluster = self.cluster
+        for _ in range(3):
+            if await self.repeat_command("shards", "add", cluster.path, "--output", exports, attempt_count=1):
+                for path in exports.iterdir():
+                    shutil.copytree(path, cluster.get_export_path(path.name), dirs_exist_ok=True)
+                return True
+            if "log-1-0" in (cluster.path / "cluster.toml").read_text():
+                for host in (*HOSTS, ADDED_HOST):
+                    await cluster.export_host(host)
                 return True
         return False
 
@@ -139,9 +162,7 @@ class Run(Clients):
         if await self.repeat_command("cluster", "add-host", cluster.path, ADDED_HOST, "--output", export_path, *counts):
             cluster.start_new_nodes()
         exports = cluster.directory / "exports"
-        if await self.repeat_command("shards", "add", cluster.path, "--output", exports):
-            for path in exports.iterdir():
-                shutil.copytree(path, cluster.get_export_path(path.name), dirs_exist_ok=True)
+        if await self.add_shard(exports):
             cluster.start_new_nodes()
             await self.repeat_command("shards", "move", cluster.path, "--areas", "2,4,5", "--to", 1)
         await self.sleep_until(0.75 * duration_s)
