@@ -49,7 +49,8 @@ def check_readings(run, counts):
     sent_s = {row[:3]: row[4] for row in run.sent[is_candidate].tolist()}
     counts["unacknowledged_readings_lost_in_crashes"] = len(dropped)
     if late := [r for r in dropped if not any(-0.2 < kill_s - sent_s[r] < SPOOL_DELAY_S for kill_s in kills_s)]:
-        yield f"P3 dropped: {len(late)} readings, sent from {min(map(sent_s.get, late))} to {max(map(sent_s.get, late))}"
+        times_s = sorted({round(sent_s[item], 1) for item in late})
+        yield f"P3 dropped: {len(late)} readings, sent at {times_s}"
     counts["invalid_readings"], counts["rejections"] = (
         len(run.gateway_records[key]) for key in ("invalid", "rejected")
     )

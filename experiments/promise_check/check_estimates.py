@@ -1,4 +1,4 @@
-"""Checks states against the ground truth and the sent readings. Nothing is exempt, except a false crew report."""
+"""Checks states against the ground truth and the sent readings. It exempts only the branch of a false crew report."""
 
 import numpy as np
 from scipy import sparse
@@ -20,22 +20,23 @@ def list_snapshots(run):
     return [*run.versions, *(item[2] for item in run.past_states)]
 
 
+def list_unrefuted_reports(run, snapshot):
+    """Return the breakers of false crew reports, until 1 s after their gateway's next scan was acknowledged."""
+    return [row for row, start_s, end_s in run.false_reports if start_s - 0.5 < snapshot.as_of_s < end_s + MAX_FALSE_S]
+
+
 def find_false_cells(run, snapshot, window_s):
     field, cells = run.field, snapshot.cells
     limits = np.concatenate([np.tile([0.01, np.inf, 5, 5], field.bus_count), np.full(4 * field.branch_count, 5)])
     errors = np.abs(run.get_truths(snapshot.as_of_s, window_s)[:, : field.cell_count] - cells["value"]).min(axis=0)
+    for row in list_unrefuted_reports(run, snapshot):
+        errors.reshape(-1, 4)[field.bus_count + row // 2] = 0
     return np.flatnonzero(errors > np.maximum(6 * cells["sigma"], limits))
 
 
 def find_wrong_positions(run, snapshot, positions, time_s, window_s):
-    """A false crew report may show until the readings of the next 5 s have refuted it."""
     truths = run.get_truths(time_s, window_s)[:, run.field.cell_count :]
-    reports = run.record["crew_reports"]
-    exempt = [
-        r["breaker"]
-        for r in reports
-        if r.get("is_false", True) and 0 < snapshot.as_of_s - r["sent_s"] + 0.5 < MAX_AGE_S
-    ]
+    exempt = list_unrefuted_reports(run, snapshot)
     return np.setdiff1d(np.flatnonzero((positions != 0) & (truths != positions).all(axis=0)), exempt)
 
 

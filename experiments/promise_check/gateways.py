@@ -89,9 +89,10 @@ class Gateway:
             except OSError:
                 writer.close()
                 return
-            await asyncio.gather(
-                self.forward_bytes(reader, node_writer, True), self.forward_bytes(node_reader, writer, False)
-            )
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.gather(
+                    self.forward_bytes(reader, node_writer, True), self.forward_bytes(node_reader, writer, False)
+                )
 
         self.servers.append(await asyncio.start_server(serve_connection, host, 0))
         return Address(host, self.servers[-1].sockets[0].getsockname()[1])

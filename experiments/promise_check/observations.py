@@ -65,6 +65,17 @@ class Observations:
         self.stored["quality"] = stored["quality"]
         self.flagged_conflicts = set(self.stored[["sensor", "time_us"]][stored["is_conflict"] != 0].tolist())
 
+    @functools.cached_property
+    def false_reports(self):
+        """The breaker, the time of the report, and that of the acknowledgement of the readings that refute it."""
+        batches = np.array([(*row[:2], row[7] / 1e6 - self.start_s) for row in self.gateway_records["acknowledged"]])
+        reports = []
+        for report in (item for item in self.record["crew_reports"] if item.get("is_false", True)):
+            is_own = batches[:, 1] == self.field.bus_gateways[self.field.ends.ravel()[report["breaker"]]]
+            is_later = batches[:, 2] > report.get("acknowledged_s", report["sent_s"] + 30) + 1.5
+            reports.append((report["breaker"], report["sent_s"], batches[is_own & is_later, 0].min(initial=np.inf)))
+        return reports
+
     def decode_update(self, received_s, update):
         version, as_of_s, model_hash, keyframes, deltas = update
         states = {area: codec.decode_state(decode_keyframe(keyframes[area]), deltas[area]) for area in sorted(deltas)}

@@ -43,7 +43,7 @@ class Run(Clients):
         command = ["-m", "experiments.promise_check.gateways", directory, index, self.mode, self.start_s]
         with (directory / "gateways.log").open("ab") as log_file:
             self.senders[index] = subprocess.Popen(
-                [sys.executable, *map(str, command)], stdout=log_file, stderr=log_file
+                [sys.executable, *map(str, command)], stdout=log_file, stderr=log_file, start_new_session=True
             )
 
     async def wait_until_healthy(self, roles, timeout_s):
@@ -139,7 +139,7 @@ class Run(Clients):
         return False
 
     async def add_shard(self, exports):
-        """A failed command may have added the shard, and then the guide asks for `export-host` instead of a repetition."""
+        """A failed command may have added the shard, and then the guide asks for `export-host`."""
         cluster = self.cluster
         for _ in range(3):
             if await self.repeat_command("shards", "add", cluster.path, "--output", exports, attempt_count=1):
