@@ -184,7 +184,12 @@ async def test_a_move_survives_a_kill_at_each_step(small_system, tmp_path):
                 await client.report_breaker(breaker_id, "closed", reason="seen", duration_s=3600)
                 for sensor_id in (kept_id, ended_id):
                     await client.suppress_sensor(sensor_id, reason="stuck", duration_s=3600)
+                earlier_config = path.read_bytes()
                 await require_command("shards", "add", path)
+                # The command's write was stored, but its answer was lost. A repetition must not add a second shard.
+                path.write_bytes(earlier_config)
+                status, output = await run_command("shards", "add", path)
+                assert (status, "has added shards=[2]" in output) == (1, True), output
                 # The added shard has not started, which must not stop the backups of the others.
                 await require_command("backup", path, tmp_path / "backup")
                 assert supervisor.start_added_shards() == ["log-2-0", "log-2-1", "log-2-2"]

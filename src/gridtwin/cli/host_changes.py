@@ -59,9 +59,15 @@ class HostChange:
         return nodes
 
     async def add_shards(self, count: int, hosts: Sequence[str], output: Path | None) -> list[NodeConfig]:
-        """Return their nodes."""
+        """Return their nodes. A shard cannot be removed, so the repetition of a command that failed late adds none."""
+        known_count = self._config.total_shard_count
         await self._prepare_change()
         config = self._config
+        if shards_added := list(range(known_count, config.total_shard_count)):
+            raise InvalidInputError(
+                f"an earlier command has added shards={shards_added}, which this directory did not list. On several "
+                "machines, run `gridtwin cluster export-host` for their hosts. Repeat this command only to add more"
+            )
         if output is None and not is_on_one_machine(config):
             raise InvalidInputError("the cluster has several machines; pass --output for their updated directories")
         shards = range(config.total_shard_count, config.total_shard_count + count)
