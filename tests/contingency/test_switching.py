@@ -188,8 +188,11 @@ def test_isolating_a_breaker_and_restoring_it_switches_no_current_with_a_disconn
         ids = [str(names[row]) for row in (breaker, *np.flatnonzero(is_beside))]
         steps = [("open_breaker", name) for name in ids] + [("close_breaker", name) for name in ids[::-1]]
         result = run_order(system, state, *steps)
-        # After a collapse, each step curtails anew, which changes the flows beside the assumed injections.
-        allowed = [[], ["assumed_input"]] if "no_solution" in list_problems(result)[0] else [[]]
-        assert all(problems in allowed for problems in list_problems(result)[1:-1]), breaker
+        problems = list_problems(result)
+        # The step after a collapse curtails anew, which changes the flows beside the assumed injections.
+        if "no_solution" in problems[0] and problems[1] == ["assumed_input"]:
+            assert (result.first_failed_step, result.steps[1].switched_mva) == (1, 0), breaker
+            problems[1] = []
+        assert problems[1:-1] == [[]] * (len(steps) - 2), breaker
         if layout == "single_busbar" and result.steps[0].switched_mva > 1:
             assert list_problems(run_order(system, state, steps[1]))[0][0] == "breaks_current"

@@ -1,6 +1,6 @@
-"""Pairs of histories with the same readings: one has a fault, and the published values are right in the other.
+"""Pairs of histories with the same readings, and what the estimate shows in both.
 
-See journal/undecidable-cases.md.
+Only E42 has a twin as journal/undecidable-cases.md defines it. The others are in docs/known-issues.md.
 """
 
 from dataclasses import replace

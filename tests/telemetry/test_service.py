@@ -64,6 +64,15 @@ async def test_a_replica_that_may_lack_replayed_entries_gives_no_summary_for_a_c
         await service._summaries.summarize_readings(request)
 
 
+async def test_a_replica_that_may_lack_acknowledged_entries_scans_no_readings():
+    """S1. `log/test_silent_loss.py` tests when a replica is incomplete."""
+    service, read_entries = create_service(), Mock()
+    service._replica.wait_until_complete = AsyncMock(side_effect=UnavailableError("has not caught up with a peer"))
+    with pytest.raises(UnavailableError, match="has not caught up"):
+        await service.run_scan(None, read_entries)
+    read_entries.assert_not_called()
+
+
 def add_flushes(service, until_s, readings=()):
     for gateway_id in GATEWAY_IDS:
         payload = create_payload(gateway_id, readings if gateway_id == "gw-a" else (), (until_s - 0.1, until_s))

@@ -7,6 +7,7 @@ from gridtwin.telemetry.client import FRAMES_CHANNEL, HEDGE_DELAY_S, RETRY_DELAY
 from gridtwin.telemetry.crew_reports.core import Cursor, ReportState
 from gridtwin.telemetry.crew_reports.messages import ReadingSummary, SummaryRequest
 from gridtwin.telemetry.crew_reports.watches import Watch
+from gridtwin.telemetry.layout import STATUS_LOOKBACK_US
 
 MAX_LIVE_LAG_US = 1_000_000
 LIVE_TIMEOUT_S = 1.0
@@ -37,7 +38,8 @@ class SummaryQuery:
     async def fetch_summary(
         self, shards: ShardCaller, as_of_us: int, cut: bytes = b"", is_past: bool = False
     ) -> ReadingSummary:
-        min_time_us = min(state.created_at_us for state in self.states)
+        # A late status from before a report tells whether the first one after it is a change.
+        min_time_us = min(state.created_at_us for state in self.states) - STATUS_LOOKBACK_US
         request = SummaryRequest(self._addresses, self._groups, min_time_us, self._start, as_of_us, cut, is_past)
         if is_past or (as_of_us - self._start.as_of_us) > MAX_LIVE_LAG_US:
             timeout_s = max(MIN_SCAN_TIMEOUT_S, (as_of_us - self._start.as_of_us) / 1e6)
