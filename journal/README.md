@@ -102,7 +102,7 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [stalled-gateways](stalled-gateways.md) | Gateways with deadbands that freeze |
 | [needless-withholding](needless-withholding.md) | What the lost coverage consists of; false disputes; why late gateways cost values |
 | [border-paths](border-paths.md) | The energization of buses without sensors, across areas |
-| [undecidable-cases](undecidable-cases.md) | The twins of E30, E41, E42 and Q102, and the rules that were not adopted for them |
+| [undecidable-cases](undecidable-cases.md) | The claimed twins of E30, E41, E42 and Q102, their review, and the rules that were not adopted for them |
 | [final-checks](final-checks.md) | The last check of every state's labels and sigmas |
 
 ## History, what-ifs and alarms

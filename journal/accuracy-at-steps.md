@@ -31,7 +31,7 @@ Two full storms of seed 9301 had an `error_ratio` of 47 and 49, with a median sa
 sample times shows otherwise: a region's gateways go offline at 20.00 s, a feeder inside it trips at 20.29 s, and the sample is at 20.8 s. Until 1.1 s after their last flush
 the gateways' readings count, so four dead buses have 1.03 pu. The norm of the voltage errors is 2.05 pu for that second, and 0.02 otherwise. The reference is given the true topology.
 
-This is the trip between silent gateways that the manual lists as undetectable. We did not check whether a distant meter shows it by over 3 sigma, and it counts as a miss. [A twin was found later](undecidable-cases.md).
+This is the trip between silent gateways that the manual lists as undetectable. We did not check whether a distant meter shows it by over 3 sigma, and it counts as a miss. [A twin was found later](undecidable-cases.md#review), for a small feeder.
 A shorter wait would narrow the second but not close it, and would blank regions at each brief stall. Seed 9201's ratio of 52 was not replayed.
 
 ## Sigmas at the time of a step were too narrow (E40)
@@ -75,7 +75,7 @@ Percent beyond 3 sigma / within 1 sigma, in full-size replays of 11 s with the s
 | Also a ratio below 1 between the groups | The same tails, and 1.6 points fewer within one sigma. It would shrink the term for a drift without steps |
 | A decay over 0.5 of the mean age | 0.72 to 0.83% |
 
-The worst single version still has 1.6 and 2.6%, at the largest trips. E41 is of another kind, a choice between explanations, and [undecidable](undecidable-cases.md).
+The worst single version still has 1.6 and 2.6%, at the largest trips. E41 is of another kind, a [choice between explanations](undecidable-cases.md#review).
 
 ## The scheduling's tests against those that they replaced
 

@@ -132,3 +132,33 @@ All 204 cases ran on `b467698`, before the shard map's moves and the second cent
 | A test of the twins patches `_estimate_on_topology`, into which the patched code moved | The same assertion |
 | `find_invented_values` accepts what the topology before an undelivered operation determines | Laxer only until its correct status is delivered; see [the reason](benchmark-violations.md#two-errors-of-the-checker) |
 | The expected failure of E2 (720053) asserts its twin instead | It demanded the impossible: the twin fits within 2.997 sigma |
+
+## Final review of 0.5.0
+
+An independent, model-run review compared the tests below with their successors. "Mutation" means that the successor fails when the rule is removed from the source.
+
+| Tests of 0.4.0 | Verdict |
+|---|---|
+| `test_overruling`, `test_withheld_reports`, `test_status_backfill`, `known_bugs/test_crew_reports` | As strict, or overturned, as [listed](crew-report-state.md#changed-tests) |
+| `test_crew_report_invariant`, `test_late_evidence`, `test_evidence` | **Laxer.** The reference model of operations and seven histories of statuses were lost. Two mutations passed the rule and invariant tests: an expired status agrees, and a flagged copy clears a dispute. Restored in `test_crew_report_statuses.py`, which catches both. One history failed; [fixed, but for Q116](crew-report-state.md#statuses-from-before-a-report). The model no longer expects a late agreement to apply a report, and allows an overruling one version later if the report is withheld meanwhile. |
+| `known_bugs/test_events_after_openings` | All ten are tests with the same inputs. Six assert `reported_dead`, as decided for exact zeros. |
+| `known_bugs/test_gateway_clocks`, `test_clock_offsets` | As strict, or they assert the flag where nothing proves a time. The lookup replaces `acknowledged_us` (mutation). |
+| `known_bugs/test_storage_limits` | S8, S12, S31, R32 and A28 are tests. M6 asserts a refusal without loss, and S34 the warning; S34 stays a known issue. |
+| `test_lateness` | In `test_scheduling` and `test_watermark` (mutation of the bound). Attempts are no longer discarded for lateness, nor is that promised. |
+
+| Reproduction | Verdict on its replacement |
+|---|---|
+| S1 | It covers the replica (mutation), but not that a read asks the replica. Added: `test_a_replica_that_may_lack_acknowledged_entries_scans_no_readings` (mutation). |
+| B10 | Stricter on the search (mutation): no margin of 130 versions, and lookups by time. It has no `restore`, and compares manifests, not states. |
+| B13 | As strict (mutation), on every replica |
+| F2 | Overturned by the decision on exact zeros. It asserts the exact buses, no wrong value and no rejected sensor; the console's test covers the cluster. |
+
+| Later change | Verdict |
+|---|---|
+| `test_isolating_a_breaker...` | The flows after the collapse moved by the same 5.7 MVA before the change; only the warning's reach grew. But it allowed the warning in every later step. Now only in the next one, which must switch no current. |
+| E30, E41, E42, Q102 | [Known issues again](undecidable-cases.md#review), the first three with strict expected failures |
+| E2's twin, with 60 fits instead of 12 | It has no fault, and the limit is still 3 sigma |
+| The expected failures of E31, S12, T3 (`dead_bay`) and T7 became tests; `centres/test_clusters.py` | As strict or stricter. The latter no longer passes on an empty alarm list. |
+| More gateway processes with TLS in the benchmark | The same traffic, but a gain from it is the simulator's |
+| 1a2b4ce8; 38acb618 | They follow a header's size and a moved stub, with the same assertions (mutation for the latter) |
+| tests/topology and `test_balancing.py`, b62d0de1 to e70ebad4 | Only added assertions and cases. The load model gains a fixed cost, with the same limits. The harness's raw gateways now set `proves_clock`; `test_hidden_leads.py` covers the others (mutation). |

@@ -157,6 +157,15 @@ and the random histories' oracle no longer counts a flow as an agreement, which 
 - After the upgrade, a report beside live flows that do not decide needs one past state for every 4 s since its entry. Entering it again is faster.
 - A switch without a sensor needs no status here, and a watch without points is covered at once. But overrides still name their breaker by a sensor, and a moved breaker's old state stays until the report expires.
 
+## Statuses from before a report
+
+A restored test of 0.4.0 failed: a replay with an agreeing status from just before the report, and a differing one after it, only disputed the report. Summaries
+started at the report's time, so no change showed, and suppressing the sensor would have revived the report. They now include new entries' readings of the 16 s before it.
+
+Q116 remains: a report's first summary has nothing that was stored earlier, so the state knows only each sensor's newest status. If that differs and follows the report, an operation is
+missed. And if the sensor was stuck already, a resend of its last agreeing status now looks like an operation, which errs towards unknown. A first summary from 16 s earlier would settle both,
+but every report would wait for a scan of that much log. That was not built or measured.
+
 ## Independent check
 
 On real processes with 120 buses, unless stated:

@@ -2,6 +2,7 @@
 
 A case is undecidable if a history without a fault, its *twin*, fits every noise-free reading within 3 sigma, and the published value is right in it.
 `tests/estimation/test_indistinguishable_histories.py` has the twins and asserts the protections. The checker counts them as before.
+The table lists the claims. [A review](#review) upheld only that of E42, and only for small feeders.
 
 | Case | Twin | Protection |
 |---|---|---|
@@ -33,3 +34,14 @@ None was built or measured.
 
 The expected failure demanded that the estimate move by under half of the reading's error. In the twin that would be an error of over half, so the test was replaced.
 Waiting for a second reading would give every real tap step the error that noise now causes, for as long as one scan.
+
+## Review
+
+An independent, model-run review held each twin against the definition. All four cases are in the known issues again.
+
+| Case | Verdict |
+|---|---|
+| E30 | Not shown. The instance generator counts the unmodelled load as a fault, and without it the best history misses a reading by 38.7 sigma. The requirements list it beside a wrong reactance, which twins may not have either. The misfit of 2.999 sigma is no objection: the fit stops at the first one under 3. |
+| E41 | Not shown. The twin fits the noisy reading, and misses the noise-free one by 6.3 sigma. Nor does the former test demand the impossible: nothing promises to follow an unmetered tap at its first reading. It is an expected failure again. |
+| E42 | Shown for the tested loads of 0.3 and 6 MW at each bus. With 12 or 20 MW and three areas the readings still fit, but two versions have flows that are false in the twin too. The storm's own case has no twin yet. |
+| Q102 | The definition does not apply: the history without a fault is the one whose position is unknown, and the twin has the fault. `unknown` is the honest label there, at a cost in coverage. |

@@ -9,7 +9,7 @@
 **Fix.** An opening that two gateways report needs no such step. Of 40 random switching sequences, 20 have a breaker that is unknown for over 5 s, for 24;
 unknown positions in all their versions fell from 13,677 to 7,923.
 
-An operation that only one gateway reports still waits for the scan, which is [undecidable](../undecidable-cases.md). Without a meter on the branch, the position can stay unknown beyond that scan.
+An operation that only one gateway reports still waits for the scan, because a false status [gives the same readings](../undecidable-cases.md#review). Without a meter on the branch, the position can stay unknown beyond that scan.
 
 **Cause** of Q101. It did not occur in those sequences, and needed a load tuned so that a generator's stop exactly reverses a flow. The advanced scans around it predicted the new
 value, but within 3.5 MW, and a confirmation must exclude the smallest fault, 0.9 times the value, by 5 sigma. The meter was listed for 5 s.

@@ -1,6 +1,6 @@
 """Pairs of histories with the same readings, and what the estimate shows in both.
 
-Only E42 has a twin as journal/undecidable-cases.md defines it. The others are in docs/known-issues.md.
+journal/undecidable-cases.md says which of them are undecidable.
 """
 
 from dataclasses import replace

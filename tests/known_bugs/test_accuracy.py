@@ -1,5 +1,7 @@
 """Open bugs of the estimate's accuracy and sigmas. Each is in docs/known-issues.md."""
 
+from gridtwin.model.gateways import DELIVERY_ALLOWANCE_US
+from tests.estimation import test_indistinguishable_histories as histories
 from tests.estimation.timeline import Timeline, create_ring_system
 from tests.known_bugs.test_field_faults import mark_open_bug
 from tests.support.instances import replay_seed
@@ -22,3 +24,10 @@ def test_one_noisy_voltage_reading_does_not_move_the_estimate_by_its_whole_error
 async def test_a_frozen_gateway_beside_an_unmodelled_load_gives_no_invented_value():
     result = await replay_seed(460680)
     assert "state" not in result.list_failures(), result.examples
+
+
+@mark_open_bug("E42: the flows of a large feeder that trips between offline gateways are false in its twin too")
+def test_a_large_trip_between_offline_gateways_shows_only_what_a_stopped_load_would(monkeypatch):
+    histories.test_trip_between_gateways_that_have_just_gone_offline_equals_a_stopped_load(
+        monkeypatch, area_count=3, load_mw=12, limit_us=DELIVERY_ALLOWANCE_US
+    )
