@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from gridtwin.model.sensors import Quality
-from tests.support.crew_simulation import AGREES, DIFFERS, MAX_AGE_S, SECOND_STATUS, STATUS, STATUSES, Reading, World
+from tests.support.crew_simulation import AGREES, DIFFERS, MAX_AGE_S, SECOND_STATUS, STATUS, STATUSES, Reading
 from tests.telemetry.support import get_time_us
 from tests.telemetry.test_crew_report_rules import (
     APPLIED,
