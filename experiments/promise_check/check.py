@@ -167,7 +167,8 @@ def check_access(run, counts):
 
 
 def check_events(run, counts):
-    """Every listed event is a real operation."""
+    """Every listed event is a real operation, which has one at each end."""
+    counts["operations"] = len(run.field.operations)
     for event in run.record["events"]:
         branch, counts["breaker_events"] = int(event["breaker_id"][3:]) // 2, counts["breaker_events"] + 1
         start_s, end_s = (parse_time(event[name]) / 1e6 - run.start_s for name in ("earliest_time", "event_time"))

@@ -7,7 +7,7 @@ from experiments.promise_check.field import BASE_MVA
 from experiments.promise_check.gateways import TICK_S
 from experiments.promise_check.observations import INFERRED, OBSERVED, OVERRIDE_FLAG, UNKNOWN
 from experiments.promise_check.readings import find_conflicts
-from gridtwin.model.state import Reason
+from gridtwin.model.state import Reason, SettingKind
 
 MAX_AGE_S = 5.0
 MAX_FALSE_S = 1.0
@@ -175,8 +175,9 @@ def check_agreement(run, counts):
     field, size = run.field, 4 * run.field.bus_count
     end_matrices = field.build_admittances(np.ones(field.branch_count))[1:]
     for snapshot in list_snapshots(run):
-        if snapshot.setting_count:
-            counts["states_with_estimated_parameters"] += 1
+        counts["states_with_estimated_parameters"] += bool(snapshot.setting_kinds)
+        if SettingKind.SHUNT_MVAR in snapshot.setting_kinds:
+            counts["states_with_estimated_shunts"] += 1
             continue
         magnitudes, angles, p_mw, q_mvar = snapshot.cells["value"][:size].reshape(-1, 4).T
         flows = snapshot.cells["value"][size:].copy().view(complex).reshape(-1, 2)
@@ -192,7 +193,7 @@ def check_agreement(run, counts):
         errors -= VOLTAGE_ROUNDING_PU * BASE_MVA / np.abs(field.branch[:, 3])
         errors *= (snapshot.cells["reason"][size:].reshape(-1, 4) != Reason.BREAKER_OPEN).all(axis=1)
         errors *= areas[field.ends[:, 0]] != areas[field.ends[:, 1]]
-        if errors.max() > AGREEMENT_MVA:
+        if errors.max() > AGREEMENT_MVA and not snapshot.setting_kinds:
             yield f"P11 tie: {context} branch {errors.argmax()} is off by {errors.max():.2f} MVA"
 
 

@@ -163,7 +163,7 @@ class Field:
         self.times_s = np.array(sorted(event_times_s | set(np.arange(0, self.duration_s, DRIFT_INTERVAL_S).tolist())))
         is_closed, steps = self.branch[:, 10] > 0, np.zeros(self.bus_count)
         voltages, phases = self.bus[:, 7] * np.exp(1j * np.radians(self.bus[:, 8])), random.uniform(0, 7, len(steps))
-        rows, self.operations, opened_s = [], [], {}
+        rows, self.operations, opened_s, base_voltages = [], [], {}, voltages
         for time_s in self.times_s:
             loads = base_loads * (1 + 0.02 * np.sin(time_s / 20 + phases))
             is_faulty = np.array([bool(self.get_gateway_fault(g, time_s)) for g in range(self.gateway_count)])
@@ -181,7 +181,8 @@ class Field:
                         new_steps[bus] = 0 if steps[bus] else random.uniform(10, 40) * -np.sign(steps.sum() - 1e-9)
                 if branch is not None:
                     new_closed[branch] ^= True
-                if solution := self.solve_flow(new_closed, loads + new_steps, voltages):
+                start = voltages if branch is None else base_voltages  # A dead bus has no usable voltage.
+                if solution := self.solve_flow(new_closed, loads + new_steps, start):
                     break
             is_closed, steps, voltages = new_closed, new_steps, solution[1]
             rows.append(solution[0])

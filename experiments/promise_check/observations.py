@@ -29,7 +29,7 @@ class Snapshot:
     cells: np.ndarray = None
     breakers: np.ndarray = None
     energized: np.ndarray = None
-    setting_count: int = 0
+    setting_kinds: tuple = ()
     what_if_digest: str = ""
 
 
@@ -85,7 +85,7 @@ class Observations:
             state, (buses, branches, breakers) = concatenate_states(list(states.values())), self.rows[model_hash]
             snapshot.cells = np.concatenate([state.buses[buses].ravel(), state.branches[branches, :4].ravel()])
             snapshot.breakers, snapshot.energized = state.breakers[breakers], state.energized[buses]
-            snapshot.setting_count = len(state.settings)
+            snapshot.setting_kinds = tuple(state.settings["kind"].tolist())
             tables = [*list_analog_fields(state.buses), *list_analog_fields(state.branches), state.breakers["position"]]
             tables.append(np.nan_to_num(state.settings["value"]))
             snapshot.what_if_digest = hashlib.sha256(b"".join(table.tobytes() for table in tables)).hexdigest()

@@ -17,7 +17,7 @@ def select_versions(run, start_s, end_s):
 
 
 def get_best_version(run):
-    return max(run.versions, key=lambda item: np.isfinite(item.cells["value"]).sum() * (not item.setting_count))
+    return max(run.versions, key=lambda item: np.isfinite(item.cells["value"]).sum() * (not item.setting_kinds))
 
 
 def get_final_state(run):
