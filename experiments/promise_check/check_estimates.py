@@ -65,6 +65,14 @@ def check_labels(run, counts):
                     yield f"P4 JSON: {cell}"
 
 
+def measure_largest_residual(run, snapshot):
+    """Compare each meter's newest reading. The requirements exempt an error that no reading contradicts by 6 sigma."""
+    ages_s = snapshot.as_of_s + run.start_s - run.sent["time_us"] / 1e6
+    newest = {row[0]: row[2] for row in run.sent[(ages_s >= 0) & (ages_s <= MAX_AGE_S)].tolist()}
+    meters = ((run.field.sensors[index], value) for index, value in newest.items() if run.field.sensors[index].sigma)
+    return np.nanmax([abs(snapshot.cells["value"][meter.signal] - value) / meter.sigma for meter, value in meters])
+
+
 def check_false_values(run, counts):
     """A false value lasts from its first version's as-of time to its last one's."""
     since_s, longest = {}, {}
@@ -81,7 +89,8 @@ def check_false_values(run, counts):
             yield f"P5 false value: for {duration_s:.2f} s, {text}"
     for _, _, snapshot in run.past_states:
         if len(cells := find_false_cells(run, snapshot, MAX_AGE_S)):
-            yield f"P5 false past value: {len(cells)}, such as {run.describe_cell(snapshot, cells[0])}"
+            text, residual = run.describe_cell(snapshot, cells[0]), measure_largest_residual(run, snapshot)
+            yield f"P5 false past value: {len(cells)}, such as {text}; readings fit within {residual:.1f} sigma"
 
 
 def check_positions(run, counts):
