@@ -33,6 +33,7 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [compaction](compaction.md) | Invertible Parquet files; off by default since 0.3.0 |
 | [disk-budget](disk-budget.md) | One budget for a disk's background work |
 | [life-cycle](life-cycle.md) | Archive, retention and backups |
+| [soak](soak.md) | An hour at full grid size, and what its rehearsals found |
 | [incarnations](incarnations.md) | Keeping a restored cluster apart from the earlier one |
 
 ## Versions and metadata

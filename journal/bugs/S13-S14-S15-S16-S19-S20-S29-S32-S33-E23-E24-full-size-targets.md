@@ -31,3 +31,5 @@ tests, so history queries timed out, which the checker counted against P8.
 
 **Scanners that stood in.** In `faults.toml` at full size, with TLS, the log nodes grew by 2.5 GiB a minute in the second half of the run. At an eighth of that size, the nodes' own memory levelled off within 30 s of
 their faults, but one cut of 3 s left a second scanner, of 275 MiB, for the rest of the run. Eight more scanners would explain the full-size figure; that is a guess. An idle scanner now ends after 10 s instead of 60.
+
+**Full size.** In [an hour with 36 faults](../soak.md#memory), memory rose by 6% and levelled off. That run had no model change, no TLS and a light load.
