@@ -213,3 +213,13 @@ was paused for 20 s.
 Two things raised freshness. For 40 s the API nodes were saturated by clients that subscribed on all of them at once; clients no
 longer do that, and the run has not been repeated. And several gateway machines were saturated, so that their flushes were up to 5 s
 late and 0.1% were skipped; 94 of 183,439 samples never showed. The record of one of the 90 clients was lost with its machine.
+
+## Release 0.5.0: the questions
+
+Each was written down before its machines were started.
+
+| Question | Why one machine cannot answer it | Smallest cluster |
+|---|---|---|
+| What is the storm's freshness with TLS, and does it hold through each machine's power loss, pause and partition? Does a destroyed host get replaced? | With TLS the simulator fills the machine; a killed process keeps its page cache | The recommended nine 8-core servers, six machines for gateways, one for clients |
+| Does the replay of 28.8 billion readings hold beside the storm, with a machine lost? | It stores over 500 GB, and generating it takes more cores than one machine has | As many log machines as that needs disks |
+| Does the storm run on 1,000 one-core machines, with a worker paused? | The question is the count | First about 150, then 1,000 once |
