@@ -223,3 +223,4 @@ Each was written down before its machines were started.
 | What is the storm's freshness with TLS, and does it hold through each machine's power loss, pause and partition? Does a destroyed host get replaced? | With TLS the simulator fills the machine; a killed process keeps its page cache | The recommended nine 8-core servers, six machines for gateways, one for clients |
 | Does the replay of 28.8 billion readings hold beside the storm, with a machine lost? | It stores over 500 GB, and generating it takes more cores than one machine has | As many log machines as that needs disks |
 | Does the storm run on 1,000 one-core machines, with a worker paused? | The question is the count | First about 150, then 1,000 once |
+| What breaks at ten times the grid? | An idle cluster of that size took 57 GB here, before any load | The same nine servers |
