@@ -97,12 +97,12 @@ def plant_history_bugs():
 def plant_whatif_bugs():
     from gridtwin.versions.reader import VersionReader
 
-    @replace_function(VersionReader, "read_states")
-    async def read_latest_states(read_states, reader, manifest, areas):  # P10
+    @replace_function(VersionReader, "read_areas")
+    async def read_latest_areas(read_areas, reader, manifest, areas):  # P10
         while (head := await reader.get_head()).version == manifest.version:
             await asyncio.sleep(0.05)
         first_area, *other_areas = areas
-        return [*await read_states(reader, manifest, [first_area]), *await read_states(reader, head, other_areas)]
+        return [*await read_areas(reader, manifest, [first_area]), *await read_areas(reader, head, other_areas)]
 
 
 if "gridtwin.cluster.node_process" in sys.orig_argv:
