@@ -144,6 +144,8 @@ Two nodes with equipment keep a switch between them, so a load and a generator k
 | N-1's peak memory, GiB | 1.1 | 0.67 | 0.44 |
 
 On 148 further outages, in AC and DC, of two of pypowsybl's networks and of case57 with and without hand-operated switches, merged and whole results agreed.
+An independent, model-run test compared 54 random switching orders of four steps with the code before merging: three layouts of case14, each plain, with rated switches and with two silent substations.
+All 216 steps had the same verdict, problems, lost buses, violations and unknown positions, and the same lost load and switched power to one decimal. It used exact states and no cluster.
 
 The first version kept whole every level that a coupler without a switch's kind touches. Their loops of switches then cost a factorization in each step, a third of its time.
 Loops of switches whose flows are not reported now get a spanning tree. "Within one branch" of an assumed input now reaches the neighbouring substation, as on a bus-branch grid; before, it ended at the next switch.
