@@ -11,8 +11,10 @@ from aiohttp.test_utils import make_mocked_request
 from gridtwin.api.contingency_alarms import select_readable_alarms
 from gridtwin.protocol import alarms, history, operator, subscription, what_if
 
-RELEASED_PATH = Path(__file__).with_name("enumerations-0.4.0.json")
-"""The result of `list_enumerations` in release 0.4.0."""
+
+def read_enumerations(release):
+    """Return the result of `list_enumerations` in `release`."""
+    return json.loads(Path(__file__).with_name(f"enumerations-{release}.json").read_text())
 
 
 def list_values(schema):
@@ -43,7 +45,12 @@ def list_sent_alarm_kinds(kinds):
 
 
 def test_fields_of_release_0_4_0_keep_their_values():
-    released, current = json.loads(RELEASED_PATH.read_text()), list_enumerations()
+    released, current = read_enumerations("0.4.0"), list_enumerations()
     for name in ("Alarm.kind", "Condition.kind"):
         current[name] = list_sent_alarm_kinds(current[name])
+    assert {name: current.get(name) for name in released} == released
+
+
+def test_fields_of_release_0_5_0_keep_their_values():
+    released, current = read_enumerations("0.5.0"), list_enumerations()
     assert {name: current.get(name) for name in released} == released

@@ -12,7 +12,7 @@ from tests.ingest.harness import TIMEOUT_S, start_shard
 from tests.ingest.test_clock_verdicts import simulate_reboot
 from tests.telemetry.support import CLOSED, OPEN, get_wire_index
 
-RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"]
+RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"]
 
 
 def read_sensors(directory):
@@ -22,12 +22,12 @@ def read_sensors(directory):
 
 @pytest.mark.parametrize("release", RELEASES)
 async def test_every_spooled_reading_is_delivered(tmp_path, monkeypatch, release):
-    """Only release 0.4.0 has recorded that its clock was slow at the last reading."""
+    """Releases before 0.4.0 have not recorded that the clock was slow at the last reading."""
     simulate_reboot(monkeypatch)
     extract_archive(f"spool-{release}.tar.xz", tmp_path)
     async with start_shard(tmp_path) as shard, shard.create_client(spool_directory=shard.spool_directory) as client:
         await client.drain(TIMEOUT_S)
-    last_quality = Quality.CLOCK_UNSYNCHRONIZED if release == "0.4.0" else 0
+    last_quality = Quality.CLOCK_UNSYNCHRONIZED if release >= "0.4.0" else 0
     assert dict(shard.read_readings("v")[["value", "quality"]].tolist()) == {1: 0, 2: 0, 3: 0, 4: last_quality}
     assert (OPEN, 0) in shard.read_readings("cb-change")[["value", "quality"]].tolist()
 
@@ -56,8 +56,9 @@ def test_a_sensor_table_of_0_4_0_survives_any_single_damage(tmp_path, monkeypatc
         read_sensors(path.parent)
 
 
-async def test_a_repetition_of_0_4_0_can_be_retracted(tmp_path):
-    extract_archive("spool-0.4.0.tar.xz", tmp_path)
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
+async def test_a_stored_repetition_can_be_retracted(tmp_path, release):
+    extract_archive(f"spool-{release}.tar.xz", tmp_path)
     async with start_shard(tmp_path) as shard, shard.create_client(spool_directory=shard.spool_directory) as client:
         (repetition,) = client._buffer.repetitions[get_wire_index("cb-change")]
         client.report("cb-change", "open", repetition.reading.event_time_us - 1000)

@@ -2,8 +2,8 @@
 
     python -m tests.compatibility.write_cluster_fixture tests/compatibility/cluster-VERSION.tar.xz
 
-Add an archive for each release that changes a stored format, and never rewrite one. The cluster's clocks start in
-2020, so that the stored times are in the past wherever the test runs.
+Of `secrets/` it has only PUBLIC_FILE_NAMES. Add an archive for each release that changes a stored format, and never
+rewrite one. The cluster's clocks start in 2020, so that the stored times are in the past wherever the test runs.
 """
 
 import asyncio
@@ -39,10 +39,22 @@ START_TIME_US = parse_time("2020-01-01T00:00:00Z")
 STEP_COUNT = 5
 COMPACTED_STEP_COUNT = 3
 """The later steps stay in raw segments, as packed entries."""
+PUBLIC_FILE_NAMES = ["secrets/ca.pem", "secrets/credentials.registry"]
+"""The authority's certificate without its key, and the hashes of credentials that no longer exist."""
+
+
+async def read_stored_readings(client, readings):
+    """Return (time, sensor index, value) of all that is stored from the first to the last of `readings`."""
+    stored = set()
+    for gateway_id in (await client.get_model()).gateway_ids:
+        rows = await client.read_readings(readings[0][0], readings[-1][0] + 1, gateway_id=gateway_id)
+        assert not rows["quality"].any()
+        stored.update(rows[["event_time_us", "sensor_index", "value"]].tolist())
+    return stored
 
 
 async def record_cluster(config_path, system, clock):
-    """Send readings and return them, with the responses that the stored directory must reproduce."""
+    """Send readings. Return them with the positions that the clients repeated, and the responses to reproduce."""
     profiles = load_gateway_profiles(get_profile_path(config_path, "gateways"))
     gateways = [
         GatewayClient.from_profile(gateway_id, profiles[gateway_id], spool_directory=None, clock=clock)
@@ -70,12 +82,14 @@ async def record_cluster(config_path, system, clock):
         info, state = await client.get_version(version), await client.get_state(version=version)
         past_time_us = readings[len(readings) // 2][0]
         past_state = json.loads(await client.export_past_state(past_time_us, version))
+        repetitions = await read_stored_readings(client, readings) - set(map(tuple, readings))
     for gateway in gateways:
         await gateway.close()
+    assert all(system.sensors.kind[index] == SensorKind.BREAKER for _, index, _ in repetitions)
     for answer in (state, past_state):
         assert all(bus["voltage_pu"]["value"] for bus in answer["buses"])
     return {
-        "readings": readings,
+        "readings": sorted([*readings, *map(list, repetitions)], key=lambda reading: reading[0]),
         "committed_at": info.committed_at,
         "state": state,
         "past_state": past_state,
@@ -92,7 +106,8 @@ def write_fixture(archive_path, directory):
         supervisor.wait_until_ready()
         expected = asyncio.run(record_cluster(config_path, system, lambda: get_system_time_us() + offset_s * 10**6))
     (directory / "expected.json").write_text(json.dumps(expected))
-    names = ["cluster.toml", "expected.json", "model", *(f"data/{node.name}" for node in supervisor.nodes)]
+    names = ["cluster.toml", "expected.json", "model", *PUBLIC_FILE_NAMES]
+    names += [f"data/{node.name}" for node in supervisor.nodes]
     with tarfile.open(archive_path, "x:xz") as archive:
         for name in names:
             if (directory / name).exists():

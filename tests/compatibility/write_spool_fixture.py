@@ -24,6 +24,7 @@ from gridtwin.runtime.config import Address
 async def main(credential, port, directory, offset_us):
     offsets_us = [int(offset_us)]
     options = {"spool_directory": directory, "clock": lambda: time.time_ns() // 1000 + offsets_us[-1]}
+    options["may_be_paused"] = False  # Otherwise a reboot flags the backlog if this is a virtual machine.
     async with GatewayClient("gw-a", credential, [Address("127.0.0.1", int(port))], **options) as client:
         client.report("cb-change", "closed")
         await asyncio.sleep(10)  # The position is repeated.
