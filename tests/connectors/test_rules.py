@@ -79,6 +79,17 @@ def test_a_loss_is_dated_back_and_only_a_snapshot_ends_it(station):
     assert (station.get_value("cb"), station.get_value("p")) == (CLOSED, 50)
 
 
+def test_every_operation_without_a_time_is_stored_before_the_first_snapshot(station):
+    """Such events come from a device's buffer, or from the event log after a crash."""
+    station.points.declare_loss(ALL_STATIONS, Quality.COMMUNICATION_LOST, 0)
+    count = len(station.list_readings("cb"))
+    for position in (CLOSED, OPEN, OPEN, CLOSED):
+        station.send_sample(BREAKER, position)
+    readings = [(value, quality) for _, value, quality in station.list_readings("cb")[count:]]
+    assert readings == [(position, Quality.CLOCK_UNSYNCHRONIZED) for position in (CLOSED, OPEN, CLOSED)]
+    assert station.get_value("cb") is None
+
+
 @pytest.mark.parametrize(("age_s", "flags"), [(3600, 0), (4, 0), (-3600, 0), (0, HAS_INVALID_TIME)])
 def test_a_change_with_an_unusable_time_voids_the_earlier_value(station, age_s, flags):
     station.send_sample(BREAKER, OPEN, age_s, flags=flags)

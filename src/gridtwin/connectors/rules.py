@@ -10,7 +10,7 @@ a flagged reading at the present time, as soon as its last reading may no longer
    Any other is history. It is stored at its own time, and voids the point if it contradicts the present value.
 4. A position in history proves nothing about any later time.
 5. An event with an invalid or future time is flagged. So is one without a time before its point's first snapshot,
-   since it may have been buffered.
+   since it may have been buffered. Each such change of a position is stored; flagged analog values are sampled.
 6. A polled value that contradicts an event that came after the request, or a newer event, voids the point.
 7. A loss of events voids the points from the last time at which the device was known to be complete.
 8. A point is voided if a snapshot omits it, or if nothing confirms it for a time. A position is voided from its last
@@ -164,7 +164,7 @@ def _forward_sample(
     entries: RecordArray, lists: Int64Array, point: Record, time_us: int, value: float, quality: int
 ) -> int:
     is_unusable = quality & _UNSYNCHRONIZED != 0
-    if quality == point["quality"] and (value == point["value"] or is_unusable):
+    if quality == point["quality"] and (value == point["value"] or (is_unusable and not point["is_discrete"])):
         if time_us < point["reported_us"] and not is_unusable:
             append_reading(entries, lists, point, time_us, value, quality)
             return LATE
