@@ -5,9 +5,10 @@ import contextlib
 import json
 import os
 import signal
-import socket
 import sys
 from pathlib import Path
+
+from gridtwin.cluster.placement import allocate_ports
 
 ADDRESSES = {
     "iec104": [str(address) for address in range(1, 11)],
@@ -18,8 +19,8 @@ ADDRESSES = {
 
 
 def find_free_port():
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return probe.getsockname()[1]
+    """An ephemeral port could be taken by an outgoing connection while its device is down."""
+    return allocate_ports(1)
 
 
 class Peer:
