@@ -115,3 +115,8 @@ Together, a process takes 5% less, and 2 to 9% with TLS.
 | Collect a millisecond's writes, or acknowledgements, and handle them in series | No gain, so cold code is not the cause |
 | Sleep between flushes outside `epoll`, so that acknowledgements wake nobody | No gain on either end |
 | `__slots__` for the client's nine classes | 4%, for about 120 lines of names. Not kept. |
+
+## Slow readers
+
+`tests/ingest/test_slow_readers.py` fills a real socket with acknowledgements, with and without TLS. All 1,500 arrive in order, and another gateway is answered meanwhile. It fails if the transport mishandles a partial write.
+Its first version failed on busy cores, because a batch that is read over 1 s late is rightly refused without a clock proof. Its clocks are now constant.

@@ -52,3 +52,11 @@ Between 1.6 and 2.6 s, and while fewer gateways are late, versions still mix mom
 
 [A replay](needless-withholding.md#late-gateways-e28) with versions 0.7 s apart lost under 1% to equal lateness. Probably that is because an undeclared flush interval is measured between attempts,
 so that slow versions raise the age at which a gateway is silent. Neither was repeated at full size.
+
+## An independent test
+
+A model-run test used a cluster with ACTIVSg200 and 12 gateways, all 2.5, 2.65 and then 3.2 s late. At each delay a line was switched while both of its statuses stuck, and 1 s later the leading sequencer or a log node was killed.
+No sample had a wrong position, a false flow or a stale version, and flows stayed known. The extension already began at a nominal 2.5 s, to which the flush interval of 0.1 s and busy cores add. Positions returned once the delay ended.
+With punctual gateways, an operation 0 and 0.15 s after its gateway returned from an outage of 7 s showed after 0.26 and 0.23 s.
+
+With the previous scheduler, five of the nine cases of `test_very_late_gateways.py` fail. The others test what must not change, and the new withholding function.
