@@ -114,3 +114,17 @@ The next conclusion withholds each, but 1.1 s later. `tests/known_bugs/test_late
 
 Two ideas were not tried. When all gateways are equally late, each is "late", and a missed step makes its failure as cheap as an evident one; lateness could be relative to the region's newest gateway.
 And an opening that no status and no own meter shows could wait for a second search.
+
+## Five seeds on overloaded cores
+
+**The scenario does not pass with five seeds.** In a model-run test, `starved_gateways.toml` ran on four cores that other clusters and tests shared, at a load average of 110 to 127 on 32 cores. Every violation is of P5.
+
+| Seed | Violations | Coverage | Longest false value |
+|---|---|---|---|
+| 11 | 10 | 88.2% | none |
+| 12 | 6 | 94.4% | 2.3 s: 1.024 pu at a dead bus |
+| 13 | 21 | 87.1% | 5.8 s: -248 MW for -39, with a sigma of 33 |
+| 14 | 11 | 89.5% | 6.7 s |
+| 15 | 2 | 74.2% | 3.0 s: 31.5 MW for 18.3, with a sigma of 1.8 |
+
+Seeds 11 to 14 also have sampled versions with inferred values that the reference does not determine: voltages, angles, and flows, some of them 0 behind an open breaker. Those were not traced and have no test yet.
