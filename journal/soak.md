@@ -64,7 +64,7 @@ Private memory in MiB, at minutes 10, 45 and 57:
 | Worker 6 | 673, 729, 729 | About 1.2 MiB for each area that it solves for the first time |
 
 A worker keeps the tables of every area that it has had. A fault of a neighbour therefore adds 20 to 45 MiB once: the second pause of worker 7 added nothing to worker 6. The ceiling is the whole grid, 1.0 GiB, which the first
-worker to be ready can reach at the start. No process grew by over 10 MiB from minute 45 to 57, except etcd, which follows its compaction, and nodes that had restarted. The largest node had 1.26 GiB. Model changes were not part of this run.
+worker to be ready can reach at the start. No process grew by over 10 MiB from minute 45 to 57, except etcd and an N-1 solver, which both oscillate, and nodes that had restarted. The largest node had 1.26 GiB. Model changes were not part of this run.
 
 ### Seen in the logs
 
