@@ -52,8 +52,13 @@ The runs after include other changes of the same release. `field_storm` did not 
 
 A Q meter with a deadband doubles at 5.0 s, and only slow scans check it. Its step of 31 Mvar gives the flow a sigma of 8 Mvar. By 7.65 s the step is gone from the evidence, although the reading is unchanged.
 Only the filter for bursts removes steps, and it then keeps the stepped value as the fact, so no later reading shows the step again. The sigma falls to 1.3 Mvar, and the value is false for 11 s.
-The code before these changes, replayed up to 13 s, does not have this error but another of 1.05 s; why they differ was not traced. A likely fix keeps the revoked step's size for the protection levels,
-until a clean reading has returned to the earlier value. It was not tried.
+
+**It is no regression.** An independent, model-run trace shows the revocation at 6.91 s, with the variance of a burst of 12 times the noise, and the same in the estimator at e70ebad4.
+There, other doubts happen to widen the sigma for longer, and the same value is false from 11.4 s until that replay ends at 12.4 s. A case on ten buses in `tests/known_bugs/test_field_faults.py` fails alike in both: an error of 20 Mvar keeps a sigma of 5.1 Mvar
+without a burst, and has 0.9 after one.
+
+A likely fix keeps the revoked step's size for the protection levels, until a clean reading has returned to the earlier value. It was not tried.
+It needs that earlier value in the facts, because a return from a burst's variance is no step, and every burst would otherwise widen sigmas for good.
 
 ## Late gateways (E28)
 

@@ -24,3 +24,6 @@ In a replay, the searches now discard that gateway from 3.1 s after its freeze, 
 has its busy gateways distrusted until their next change or integrity poll. A worker that takes over an area keeps a found freeze, but needs 10 s to learn the intervals.
 
 **Not built.** A Poisson test on the number of reports: one load step causes up to 260 of them, so the count overstates the evidence.
+
+**An independent, model-run test.** On ten buses, a gateway that changed every 0.5 s and then became steady had its 14 correct sensors rejected, and 12% of the values withheld,
+for about 13 s until its integrity poll. No value was false, and the alarm did not return in the next 16 s.

@@ -135,6 +135,18 @@ def test_blackout_restoration_and_resynchronization_each_take_one_version(has_an
         assert_power_balances(system, state)
 
 
+def test_a_current_that_grows_tenfold_at_a_resynchronization_is_confirmed():
+    system = create_system(1000, 16, has_angles=False)
+    _, ends = find_island(False)
+    estimator, sensors = Estimator(system), system.sensors
+    islanded, joined = create_case(system, 2, ends, time_s=2), create_case(system, 3, time_s=3)
+    is_tenfold = np.abs(joined.value / 10 - islanded.value) < 5 * sensors.sigma
+    assert (is_tenfold & (sensors.kind == SensorKind.CURRENT_KA) & islanded.is_present).any()
+    for case in (islanded, joined, create_case(system, 4, time_s=4), create_case(system, 5, time_s=5)):
+        state = case.estimate(estimator, is_live=True)
+    assert state.rejections["sensor_index"].tolist() == []
+
+
 @pytest.mark.parametrize(("has_report", "expected_label"), [(True, Label.INFERRED), (False, Label.UNKNOWN)])
 def test_a_bus_without_readings_is_de_energized_only_behind_an_open_breaker(has_report, expected_label):
     system = create_system(300, 4)

@@ -86,8 +86,12 @@ def _fits_reversal(search: Search, explanation: Explanation, rows: Int64Array, f
     """Return whether the negatives of `rows` fit about as well as `fit`, which lacks them.
 
     Losses and currents agree with both directions of a flow, and a solve stays at the one at which it starts.
+    Voltages and currents are magnitudes, so `rows` without a power have no reversal.
     """
-    scorer, assumptions = search.scorer, search.hypotheses.create_assumptions(explanation)
+    scorer, elements = search.scorer, rows // 2
+    if not ((elements >= scorer.region.bus_count) & (elements < scorer.region.layout.current_start)).any():
+        return False
+    assumptions = search.hypotheses.create_assumptions(explanation)
     measured, added = assumptions.measured.copy(), assumptions.added_variances.copy()
     measured.flat[rows], added.flat[rows] = -scorer.measured.flat[rows], 0.0
     negated = replace(assumptions, measured=measured, added_variances=added)
