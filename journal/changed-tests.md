@@ -12,7 +12,7 @@ No scenario changed, and no test is newly skipped. These changes were laxer:
 | aa6d049 deleted two tests that a stalled gateway's report is in the batch that claims its time | Restored for the new interface, in `tests/ingest/test_reading_buffer.py` |
 | aa6d049 gave a fast clock's reading a future time, which is flagged without any check of the clock | The old case fails, as [C3](bugs/C3-G1-resend-with-wrong-clock.md) intends on a new connection. Restored on an old connection |
 | db028ac let a silent region's readings expire instead of vanish | The old case fails, because its reference has seen no report ([V10](bugs/V10-open-line-gets-flow.md)). Restored with a reference that has |
-| ad10180 dropped seed 200114 from `test_unreported_trips.py`, a test of this round | The seed fails: a dead bus has 0.97 pu for 2.7 s. Expected failure |
+| ad10180 dropped seed 200114 from `test_unreported_trips.py`, a test added for 0.5.0 | The seed fails: a dead bus has 0.97 pu for 2.7 s. Expected failure |
 | ee48a3d dropped the planted bug `IgnoresTheNewestVersion` | The simulation no longer finds it, now that standing needs both peers. `test_silent_loss.py` still requires the state `incomplete`. Not restored |
 
 Rightly replaced, because the behaviour changed: recovery with two replicas (S1), the speed limit of retention (D1), overrides of a
@@ -44,7 +44,7 @@ As strict or stricter:
 | Sigmas within 10% of the reference's (e8f79c9) | Expected failure: protection levels raise up to 3.4% of them over twofold, and some 130-fold |
 | Full coverage in the first version (e369b80, 1e88ba1) | Two expected failures, at 0.994 |
 | An overdue refresh withholds (3a9dd2e); a reversed gateway's voltages (28a1b89); one search (249701d) | The old forms fail. Each behaviour was chosen, and these cases contradict no promise, so they have no test |
-| Excused entries (5d9e7f6), simultaneous faults (35e87dc), a disturbed P12 baseline, damage after verification (d46f3d1), Parquet bytes | Already restored or covered by this round's fixes |
+| Excused entries (5d9e7f6), simultaneous faults (35e87dc), a disturbed P12 baseline, damage after verification (d46f3d1), Parquet bytes | Already restored or covered by the fixes of 0.5.0 |
 
 Still lax, and not tried:
 

@@ -56,7 +56,7 @@ Wrong guesses:
 
 ## Hindsight
 
-The published versions hold the result of a replay, and of hindsight, for the price of decoding them. The first test covered the *nearest*
+The published versions hold the result of a replay, and of hindsight, for the price of decoding them. The [first test](../experiments/nearest_version_hindsight.py) covered the *nearest*
 of the versions at -1.2, +1.2 and +5.5 s, and removed 46 of 75 errors. Its lesson still holds: versions rarely contradict a false value. They are
 unknown or wide there, and must not count as agreement. It failed where one of three versions shared the error, and it left out whole areas
 near any reading that the versions lacked.
