@@ -108,7 +108,26 @@ Then each of the nine machines lost power in turn, in 130 s.
 | `4547ac7`, 3103: the as-of time trails by 600 ms after a machine's loss | 1,858, 1,340, 853 | The as-of time fell below that of the lost attempt, and a shard declined it. |
 | The same with the sequencer of `e869b53`, 3103 | 1,091, 996, 970 | The leading sequencer's machine; the new leader's first attempt was discarded. |
 
-docs/scaling.md has the last run, and those with partitions and pauses. Seed 3103 was therefore used to find one bug before them. Still open:
+The last run is the third column below. Each column is 130 s with nine faults of 4 s, seed 3103, which was therefore used to find one bug before them.
+
+| | Partitions | Pauses | Power losses | Target |
+|---|---|---|---|---|
+| Faults followed by a gap over 1 s | **1** | **1** | **1** | 0 |
+| Longest version gap, ms | **1,036** | **1,062** | **1,091** | 1,000 |
+| Freshness p50, ms | 601 | 572 | 632 | |
+| Freshness p99, ms | **1,414** | **1,332** | **1,442** | 250 |
+| Acknowledged within 1 s, % | **99.6** | **99.7** | **99.2** | 99.9 |
+| Longest false value, s | 0.25 | 0.77 | 0.27 | 1 |
+| Longest wrong breaker position, s | 1.5 | 1.4 | 1.5 | |
+| History p95, s | **7.7** | **6.2** | **22** | 2 |
+| Server memory, GiB | **27** | 23 | 20 | 24 |
+| Promise violations | **600**, of P7 | 0 | 0 | 0 |
+
+A gap is the running attempt, which is lost, about 250 ms to notice the failure, and one more attempt, which is slower than the usual 215 ms.
+The violations of P7 are two current versions that showed all 300 areas as stale, just after a partition healed. With power losses,
+the gateways fell up to 176 ms behind their schedule.
+
+Still open then:
 
 - After the second partition healed, two versions showed every area as stale, which violates P7. The likely cause, not confirmed, is an API node of that machine
   whose watermark requests had not yet been answered again.

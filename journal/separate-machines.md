@@ -214,6 +214,21 @@ Two things raised freshness. For 40 s the API nodes were saturated by clients th
 longer do that, and the run has not been repeated. And several gateway machines were saturated, so that their flushes were up to 5 s
 late and 0.1% were skipped; 94 of 183,439 samples never showed. The record of one of the 90 clients was lost with its machine.
 
+### Sizing one-core machines
+
+| Role | Allow | Because |
+|---|---|---|
+| Shards | One for each 2M readings/s and for each 250 gateways, whichever is more; 25 for the storm | With 80 connections, a log machine is about 70% busy at the storm's rate. About a third of a core goes to its tunnel and hypervisor. |
+| The busiest gateway | Under 3M readings/s | A gateway writes to one shard. The storm's busiest reaches 4M/s for a few seconds, and its acknowledgements are then late. Give its shard larger machines, and above a sustained 1.6M/s raise `ingest.max_gateway_bytes_per_s`. |
+| Result shards | 1 for 16 workers | |
+| Workers | 16 | In different runs, the solve took 151 ms with 8; 136 ms with 16; 258 ms with 300 |
+| API nodes | 4 for 90 operators; more if most follow the whole grid | They were 40 to 65% busy |
+| History nodes | 4 for one query a second | They were 35 to 55% busy |
+| What-if nodes | More than 2 for one what-if every 2 s | Two missed the target |
+| Sequencers, etcd members | 2 and 3, each on its own machine | They were 40% and 50% busy with 494 servers |
+| Disk | 4.5 bytes for each reading on each of three replicas | The replay left 1.6 GB on the average log node and 2.7 GB on the fullest |
+| Memory | 2 GiB for each node | The largest used 1.5 GiB |
+
 ## Release 0.5.0: the questions
 
 Each was written down before its machines were started.
@@ -224,3 +239,88 @@ Each was written down before its machines were started.
 | Does the replay of 28.8 billion readings hold beside the storm, with a machine lost? | It stores over 500 GB, and generating it takes more cores than one machine has | As many log machines as that needs disks |
 | Does the storm run on 1,000 one-core machines, with a worker paused? | The question is the count | First about 150, then 1,000 once |
 | What breaks at ten times the grid? | An idle cluster of that size took 57 GB here, before any load | The same nine servers |
+
+### The runs
+
+Each is one run with TLS. *Steal* is the share of a machine's time that its hypervisor withheld. No run lost an acknowledged reading.
+
+| Commit, seed | Servers | Load and faults | p50 / p99, ms | Longest gap, ms | Violations |
+|---|---|---|---|---|---|
+| `e70ebad4`, 9501 | 9 | The storm, 60 s. Four servers had 17 to 43% steal. | 810 / 1,641 | 1,446 | 0 |
+| The same | 9 | 120 s, five power losses. The simulator was 372 ms late at p99, and gateways up to 5.7 s after one fault. | 719 / 1,742 | 1,326 | 0 |
+| The same | 9 | 300 s, three pauses, three partitions, a destroyed host, a restart | 794 / 2,023 | 1,606 | 0 |
+| `e0ed7a17`, 9502 | 222 | 60 s, a paused worker: the rehearsal, and the replay's baseline | 474 / 1,280 | 944 | 0 |
+| The same | 222 | The full replay, a destroyed log machine | 508 / 1,983 | 2,325 | 1, of P12 |
+| `5b6edb1b`, 9503 | 316 | 300 s, a paused worker | 420 / 2,444 | 1,903 | 0 |
+| `bd182153`, 9504 | 9 | Ten times the grid, 45 s | 1,531 / 2,372 | 1,241 | 33 of P3, 1 of P8 |
+| `bd182153`, 9505 | 9 | The storm, 300 s | 341 / 851 | 811 | 0 |
+| `68073bce` with the change of `7a9cb839`, 9505 | 9 | 120 s, five power losses | 455 / 1,562 | 1,108 | 0 |
+| The same | 9 | 300 s, the third row's faults | 400 / 869 | 1,405 | 0 |
+
+The last four rows had other machines than the first three, with less steal, so the difference between them is not only the code's. One more run was void: its disks had been
+emptied, but the administrator's directory had not been renewed, and `cluster bootstrap` rightly refused to format them again.
+
+### Where the time goes
+
+Means of the samples around the median, and of the slowest 1%, in ms.
+
+| Run | Total | To the as-of time | Lag and request | Frames | Solve and labels | Store | Commit | Delivery |
+|---|---|---|---|---|---|---|---|---|
+| 9 servers, `e70ebad4` | 802 | -19 | 177 | 218 | 177 | 52 | 138 | 60 |
+| 9 servers, `bd182153` | 342 | -44 | 105 | 99 | 82 | 28 | 52 | 21 |
+| Its slowest 1% | 952 | -39 | 228 | 109 | 196 | 73 | 325 | 60 |
+| 222 one-core servers | 470 | -37 | 175 | 53 | 105 | 28 | 94 | 52 |
+| Ten times the grid | 1,526 | 292 | 164 | 325 | 491 | 117 | 46 | 90 |
+
+- **One slow machine sets the pace.** In the run of `bd182153`, p50 / p99 were 288 / 705 ms for 165 s, and 442 / 950 afterwards. The steal of a machine with an etcd member, a
+  sequencer and a worker had risen from 3 to 42%. The commit is the largest part of the tail.
+- The last flush is sent 100 ms after the as-of time, and reaches the replica that builds frames at 156 (211 at `e70ebad4`; 125 with 60 shards). Writers were 52 to 83% busy, with rounds of 5 to 14 ms.
+- The guess that touching memory beforehand would help was not confirmed. Touching 20 GB took 46 to 73 s although 16 GB had been touched and freed before.
+- Past states time out once a history node's machine is lost: the other cannot answer one a second.
+- In the first destruction, one spare had 4.6 GB but was still catching up over 4 minutes after the loss. Its machine had 43% steal. In the second, both had caught up after 135 s.
+
+### The replay
+
+All but 0.41 billion readings were replayed in the scenario's 600 s. Of the 60 shards, 55 finished, after 264 to 587 s. The other five ran at 0.4 to 0.8M readings/s.
+One had lost the destroyed machine, and the slowest had a replica with 51% steal. The suspicion, not confirmed, is that the [disk budget](disk-budget.md) blames replay for slow syncs that
+it does not cause, and that the shard follows that replica. The log machines were only about half busy.
+
+| Seconds | p50 | p90 | p99, ms |
+|---|---|---|---|
+| Before the replay (15 s with steps) | 433 | 518 | 613 |
+| Another run without replay, with a paused worker | 474 | 657 | 1,280 |
+| The whole replay | 513 | 860 | 2,000 |
+| Without seconds 176 to 188 | 508 | 826 | 1,577 |
+| The last 120 s, with at most nine shards replaying | 460 | 671 | 1,386 |
+
+The longest gaps, from second 178 to 186, first looked like the replacement of the lost replica at second 182. But the clients' machine had 69% steal then, and the clients skipped versions that
+had been committed. The ratio to the other run is 1.56, or 1.23 without those seconds; P12 counts as violated either way, because the checker's ratio is 3.3.
+
+### 500 machines
+
+No more than 500 machines could be had, so the run with 1,000 was not made. The pause of a worker left no gap over 610 ms. The misses came from seconds 69 to 95, without any
+injected fault: the machines of two etcd members were saturated, commits stalled, and the sequencers took the term from each other twice. Outside those seconds p99 was 998 ms.
+The first member's machine was 90% busy even before, 22% of it steal.
+
+etcd's revision showed why it had no slack: each of the 308 log nodes and spares replaced its disk token every 10 s, 31 writes a second beside 4.4 commits. Since a restarted replica always
+needs both peers, the token decides nothing about a disk. It still tells a node that the store has gone back to before a drain request.
+
+| Option | Verdict |
+|---|---|
+| Lengthen the interval with the node count | Bounds the writes, but delays the protection of a drain request |
+| Remove the token | A rollback would then cancel a drain silently |
+| **Replace it at a start, and periodically only during a drain** | Chosen (`7a9cb839`). An idle node writes nothing, which `tests/log/test_disk_registration.py` checks. |
+
+By the [measured costs](metadata-load.md) of a read and a confirmed write, that saves about 0.25 of etcd's 1.27 cores there. **It was not measured on a large cluster.** Every member also still lists all nodes'
+records every 20 s, to find a spare, which grows with the square of the cluster.
+
+### Ten times the grid
+
+On one machine, an idle cluster of 30 nodes took about 57 GB, and over 9 minutes to start on two cores. It was given no load. `cluster init` took 74 s.
+
+On nine servers nothing failed outright but history. The guess had been that frame requests and the head would break first. A commit took 46 ms, no longer than on the usual grid.
+
+- A log node holds 1.5 GB before any reading, whatever its share: its model, catalog and step detector have rows for all 14M sensors.
+- The merge tree took 327 ms, of which a worker computed for 65. One worker was last in 41 of 59 versions, probably the one with the top merges.
+- While the workers started, one was found silent, and six others briefly shared all 3,000 areas.
+- The inspector had not finished 4 minutes after the run, so accuracy, P11 and most of P5 are unchecked.
