@@ -1,6 +1,6 @@
 # From 12 to 1,000 separate machines
 
-All machines are virtual, and servers have one core and 4 GiB. Traffic passes through a tunnel that runs on the machine's
+All machines are virtual, and servers have one core and 4 GiB unless [release 0.5.0's runs](#the-runs) say otherwise. Traffic passes through a tunnel that runs on the machine's
 own core and is not charged to the process. Processors differ by up to a factor of 2, and the hypervisor withheld 10 to 25% of
 a busy core. Above 256 machines, a link that was idle for 30 s delays its next packet. TLS is on everywhere, and each row
 below is one run. docs/scaling.md has the current figures,
@@ -246,7 +246,7 @@ Each is one run with TLS. *Steal* is the share of a machine's time that its hype
 
 | Commit, seed | Servers | Load and faults | p50 / p99, ms | Longest gap, ms | Violations |
 |---|---|---|---|---|---|
-| `e70ebad4`, 9501 | 9 | The storm, 60 s. Four servers had 17 to 43% steal. | 810 / 1,641 | 1,446 | 0 |
+| `e70ebad4`, 9501 | 9 of 8 cores | The storm, 60 s. Four servers had 17 to 43% steal. | 810 / 1,641 | 1,446 | 0 |
 | The same | 9 | 120 s, five power losses. The simulator was 372 ms late at p99, and gateways up to 5.7 s after one fault. | 719 / 1,742 | 1,326 | 0 |
 | The same | 9 | 300 s, three pauses, three partitions, a destroyed host, a restart | 794 / 2,023 | 1,606 | 0 |
 | `e0ed7a17`, 9502 | 222 | 60 s, a paused worker: the rehearsal, and the replay's baseline | 474 / 1,280 | 944 | 0 |
@@ -291,7 +291,7 @@ it does not cause, and that the shard follows that replica. The log machines wer
 | Another run without replay, with a paused worker | 474 | 657 | 1,280 |
 | The whole replay | 513 | 860 | 2,000 |
 | Without seconds 176 to 188 | 508 | 826 | 1,577 |
-| The last 120 s, with at most nine shards replaying | 460 | 671 | 1,386 |
+| The last 120 s, with at most twelve shards replaying | 460 | 671 | 1,386 |
 
 The longest gaps, from second 178 to 186, first looked like the replacement of the lost replica at second 182. But the clients' machine had 69% steal then, and the clients skipped versions that
 had been committed. The ratio to the other run is 1.56, or 1.23 without those seconds; P12 counts as violated either way, because the checker's ratio is 3.3.
@@ -318,7 +318,7 @@ records every 20 s, to find a spare, which grows with the square of the cluster.
 
 On one machine, an idle cluster of 30 nodes took about 57 GB, and over 9 minutes to start on two cores. It was given no load. `cluster init` took 74 s.
 
-On nine servers nothing failed outright but history. The guess had been that frame requests and the head would break first. A commit took 46 ms, no longer than on the usual grid.
+On nine servers nothing failed outright but history. Frame requests and the head had been expected to break first. A commit took 46 ms, no longer than on the usual grid.
 
 - A log node holds 1.5 GB before any reading, whatever its share: its model, catalog and step detector have rows for all 14M sensors.
 - The merge tree took 327 ms, of which a worker computed for 65. One worker was last in 41 of 59 versions, probably the one with the top merges.
