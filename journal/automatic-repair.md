@@ -152,6 +152,9 @@ That explains one version with 12% missing, **not 17 s.** Neither run, nor one w
 The simulation then showed a worker that never regains frames once all its shards have failed, while frames take over 0.55 s. That would lose a worker's share for good, and the worker
 that takes over has 25% of the areas. It is fixed, but no log ties it to these runs. `benchmarks/live_path/unknown_values.py` reads a record; the nodes' logs are its `node-*.log`.
 
+After that fix, three runs with TLS had longest gaps of 765 ms (`6cc7e63`, seed 9301, host wait 31 s), 33 s (`e70ebad`, 9401, 138 s, with p50 at 4 s and 26% missing) and 925 ms (`f56e2fb`, 9407, 31 s).
+Both runs with a gap of over 30 s had a host wait of 100 s or more. That fits gateways that were [later than the lag's limit](very-late-gateways.md), which was extended before the third run. No log confirms it.
+
 ## A slow etcd at the start
 
 With 27 nodes, eight busy processes on four cores and etcd at niceness 5, the first version came 77 s after the start and about 30 s after etcd's, with gaps of up to 4 s; nothing stalled for good. The members held 780 descriptors:

@@ -108,7 +108,7 @@ Q115's test allows the one late version that the manual states as a limit. Q113'
 
 ## Obsolete reproduction scripts in 0.5.0
 
-All 204 cases ran on `b467698`, before the shard map's moves and the second centre, on a busy machine: 190 held. O15 lacked release 0.2.0, and the others are below.
+All 204 cases ran on `b467698` and again on `9098bd5`, on a busy machine. Each time 190 held, and the others are below.
 
 | Script | Why it no longer runs | Replacement |
 |---|---|---|
@@ -116,6 +116,7 @@ All 204 cases ran on `b467698`, before the shard map's moves and the second cent
 | N201 | It waits for `served-manifest.json`, which is no longer written | `versions/test_confirmations.py`: `test_a_node_without_the_store_follows_the_newest_of_the_manifests_of_an_api_node` |
 | S2 `--variant last-version` | It expects a version while every log node is paused, and gets 503 | `versions/test_confirmations.py`: `test_a_head_that_cannot_be_confirmed_is_refused`; `cluster/test_unlogged_version.py` |
 | S25 `--object key` | It looks for `cluster.key` in clear in the backup | `archive/test_backup.py`: `test_a_damaged_file_is_restored_from_its_copy` |
+| O15 | It runs today's clients against a cluster of 0.2.0. The code for such old peers is deleted, and the changelog has clients upgraded last. | `compatibility/test_client_enumerations.py`, for the order that is now supported |
 | N203 | It finds a digit by the former layout of `clock.json` | `ingest/test_spool_files.py`: `test_a_changed_digit_in_each_file_changes_no_reading` |
 | B6, only on an overloaded machine | A version under 5 s old passes for the log's restart, and the read is repeated for only 8 s. It got the retry signal of a starting node twice, and held in all three cases later. | None is needed |
 | S1 | Its gateway has no `proves_clock` and sends its first batch seconds after the Welcome, so the node [disconnects it once](../docs/gateways.md#clocks). It holds if it reconnects before the batch: all 25 reads are refused. | `log/test_silent_loss.py`: `test_survivors_that_may_lack_entries_refuse_reads_and_keep_the_absent_member` |

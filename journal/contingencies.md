@@ -109,7 +109,16 @@ The solver is a child process. A thread at idle priority would hold the GIL whil
 | 3 nodes | 9.0, 13.2 |
 | 3 nodes, one killed after 2 s | 15.1 |
 
-From files, the 53,904 outages of the 38,000-bus grid took 151 CPU seconds, and 54 s with four processes on such cores.
+From files, the 53,904 outages of the 38,000-bus grid took 151 CPU seconds, and 54 s with four processes on such cores. On an idle machine (`e70ebad`) they took 26.0 and 25.5 s on 8 virtual cores, and 33.3 s on 4,
+with 188, 181 and 124 CPU seconds. The first eight are probably four cores with two threads each.
+
+| The storm (`e70ebad`), alternating | With N-1: host wait, s; p50 / p99, ms; what-if p95, s | Without |
+|---|---|---|
+| Seed 9401 | 15; 294 / 1,471; 8.0 | 9; 261 / 741; 6.0 |
+| 9402 | 300; 1,742 / 4,308; 14 | 2; 269 / 1,691; 4.5 |
+| 9403 | 39; 258 / 691; 4.0 | 268; 1,795 / 2,754; 17 |
+
+These cannot show an effect of 10% on p99: disk stalls and the host move it twofold between runs without N-1.
 
 At first the child kept two prepared runs, so that a requested one could alternate with the continuous one. On the node-breaker grid of 368,000 buses it then held 1.8 GiB. It now keeps one, in 1.0 GiB (0.7 [on merged buses](substation-cost.md#studies-on-merged-buses)), and a requested run interrupts the other.
 

@@ -83,6 +83,12 @@ and 500 gateways at the default flush interval, three runs took 0.82, 0.82 and 0
 The benchmark's default of 10,000 points repeats each IEC 104 time, and those samples count as unchanged.
 Of 70 variants of a point list and 29 of a configuration, none was misread; each rejection named its cause.
 
+## A trip without a time was lost in a crash
+
+The test that kills a gateway just after a trip failed once with DNP3, on a loaded machine, where the kill came before the next flush. The event log had the trip and the reclosing.
+Their objects carry no time, so recovery flags them, like any such event before a snapshot. Flagged values were sampled at the repeat interval, to bound what a device with a wrong clock can send,
+and so the trip counted as unchanged. The same rule dropped untimed operations from a device's buffer. Every change of a position is now stored, flagged or not; flagged analog values are still sampled.
+
 ## Speed
 
 The limit for a point is its memory traffic: about 15 bytes in, a state row of 112 bytes, and three copies of 24 bytes, so some 30 ns from the

@@ -33,6 +33,25 @@ The last column is the last worker's excess over the mean, by cause.
 | Store, commit, delivery | 13 | Encoding; two synchronous writes in series (the part, etcd); five hops; a client's decoding |
 | **Total** | **146** | The last three rows are estimates from the kernels' own times, not proofs |
 
+## In release 0.5.0 (`5b6edb1` and neighbours)
+
+Mean ms of the samples between the given percentiles, one run each. *As-of* is the wait from the step for an as-of time, which is negative when the step itself starts the attempt.
+
+| Run, host wait | Samples | Total | As-of | Lag | Request | Frames | Load | Condense | Tree | Labels | Store | Commit | Delivery |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Normal day, `e70ebad`, 0.4 s | 40 to 60% | 182 | -51 | 75 | 3 | 58 | 0 | 10 | 19 | 20 | 14 | 14 | 17 |
+| Storm, `5b6edb1`, 5 s | 40 to 60% | 238 | -44 | 77 | 8 | 72 | 0 | 13 | 24 | 26 | 19 | 20 | 19 |
+| | 99 to 100% | 461 | -21 | 88 | 7 | 128 | 6 | 44 | 31 | 73 | 45 | 22 | 22 |
+| Storm with a disk stall, `e70ebad`, 2 s | 99 to 100% | 1,759 | -22 | 206 | 7 | 204 | 12 | 15 | 35 | 27 | 521 | 679 | 28 |
+| Poisson storm, `66007f9`, 5 s | 40 to 60% | 534 | 69 | 162 | 22 | 97 | 1 | 25 | 38 | 41 | 32 | 27 | 18 |
+| Substations, `f56e2fb`, 4 s | 40 to 60% | 644 | -15 | 167 | 31 | 185 | 4 | 24 | 41 | 49 | 77 | 37 | 38 |
+| Storm with TLS, `9098bd5`, 49 s | 40 to 60% | 1,448 | 151 | 498 | 34 | 348 | 7 | 44 | 73 | 112 | 73 | 43 | 58 |
+
+- The best storm had p50 239 and p99 429 ms. Even a normal day has a p99 of 258, so 250 in a storm needs a shorter path, not only more cores: lag and frames, mostly the wait for the last flush, are 133 ms of the median.
+- A p99 of seconds is the disk: store and commit wait for syncs on the disk that takes the readings.
+- With TLS the machine is full. Log nodes wait for 7 cores' worth of CPU, a writer's round takes 50 to 70 ms instead of 8, gateways resend, and they never gather at one writer.
+  We first blamed the simulator's ten processes; with sixteen it kept its schedule (29 ms at p99) and freshness did not move.
+
 ## After column tables, fused frames and overlapping steps (`553eb28`)
 
 **p50 264 ms and p99 544 ms, for a limit of 146: 1.8 and 3.7 times the limit.** One run, seed 9302, host wait 7 s, 16.2 server cores, no violation. The same seed had 351 / 826 at `5ae1694`.
