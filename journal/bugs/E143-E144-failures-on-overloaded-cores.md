@@ -1,0 +1,12 @@
+# E143, E144: two cluster tests fail on overloaded cores (open)
+
+Both failed in one full run at a load average near 100. Neither cause is known, and neither has a deterministic test.
+It is not established whether the product or the test is at fault. Both tests are unchanged.
+
+**E143.** In `test_transfer_split_stuck_status_and_hand_operated_coupler`, a version at least 2 s after a busbar transfer with a stuck status
+failed `assert_no_false_value`. Eight further runs on overloaded cores passed. The test checks one version, so the duration of the false value
+is unknown. Untested hypothesis: the gateways stalled, and the version's as-of time was 2 s after the transfer although some of its readings preceded it.
+
+**E144.** In `test_a_line_with_a_flow_is_not_drawn_as_open`, a line without status sensors is open in the model and carries a flow. After a cold start,
+the console showed no value of that flow for 120 s. Of 9 further runs on overloaded cores, 8 failed, 4 of them at that wait. Gateways logged pauses in the
+failed runs. Untested hypothesis: the first frames lack some gateways, and the estimator keeps a conclusion that it drew from them.
