@@ -8,5 +8,6 @@ failed `assert_no_false_value`. Eight further runs on overloaded cores passed. T
 is unknown. Untested hypothesis: the gateways stalled, and the version's as-of time was 2 s after the transfer although some of its readings preceded it.
 
 **E144.** In `test_a_line_with_a_flow_is_not_drawn_as_open`, a line without status sensors is open in the model and carries a flow. After a cold start,
-the console showed no value of that flow for 120 s. Of 9 further runs on overloaded cores, 8 failed, 4 of them at that wait. Gateways logged pauses in the
+the console showed no value of that flow for 120 s. Of 9 further runs on overloaded cores, 8 failed, 4 of them at that wait. In the other 4, the flow
+had a value at first, and the one-line diagram still drew the line as open when the assertion timed out. Gateways logged pauses in the
 failed runs. Untested hypothesis: the first frames lack some gateways, and the estimator keeps a conclusion that it drew from them.
