@@ -259,3 +259,26 @@ async def test_a_tagged_blob_that_arrives_after_the_search_for_pins_does_not_exp
         await expiring._expire_before(MAX_TIME_US, state)
         assert is_in_archive(tmp_path, b"newest bucket")
         check_blobs(cluster, {blob: b"newest bucket"})
+
+
+async def test_every_replica_pins_the_same_copy_of_a_hedged_blob(tmp_path):
+    """Otherwise each deletes the object of the copy that another has pinned. Stream IDs are random: try both orders."""
+    async with create_cluster(tmp_path) as cluster:
+        cluster.retention_state, copies = RetentionState(MAX_TIME_US, []), {7: [], 8: []}
+        for series, name in ((7, "a0"), (7, "b0"), (8, "b0"), (8, "a0")):
+            request = PutBlob(b"bucket %d" % series, create_series_tag(series, 1))
+            copies[series].append(await cluster.services[name]._put_blob(request))
+            await cluster.wait_until_replicated(*NAMES)
+            await cluster.seal(*NAMES)
+            await archive_all(cluster)
+        await cluster.stop("c0")
+        await cluster.start("c0")
+        await cluster.wait_until_serving(*NAMES)
+        archivers = [cluster.services[name].archiver for name in NAMES]
+        states = [await item._live_blobs.fetch_state() for item in archivers]
+        for item, state in zip(archivers, states, strict=True):
+            await item._expire_before(MAX_TIME_US, state)
+        pinned = {max(blobs): b"bucket %d" % series for series, blobs in copies.items()}
+        assert all(is_in_archive(tmp_path, data) for data in pinned.values())
+        assert all(set(state.pinned_blobs) == pinned.keys() for state in states)
+        check_blobs(cluster, pinned)

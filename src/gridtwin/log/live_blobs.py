@@ -122,8 +122,8 @@ class LiveBlobs:
             find_tagged_blobs, replica.store, replica.shard, counts, self._searched_counts
         )
         for series, blob in ((None, manifest), *series_blobs.items()):
-            if blob is not None and abs(blob.tag) >= abs(self._tagged_blobs.get(series, blob).tag):
-                self._tagged_blobs[series] = blob
+            if blob is not None:
+                self._tagged_blobs[series] = max(self._tagged_blobs.get(series, blob), blob, key=TaggedBlob.get_rank)
         self._searched_counts = counts
 
     async def _update_copies(self) -> None:

@@ -93,8 +93,8 @@ def find_tagged_blobs(
         while end_index > searched_counts.get(stream_id, 0):
             segment = store.find_stored_segment(stream_id, end_index - 1)
             for index, tag, payload_bytes in select_tagged_entries(segment, end_index):
-                if (series := _get_series(tag)) not in found or abs(tag) > abs(found[series].tag):
-                    found[series] = TaggedBlob(tag, BlobRef(shard, stream_id, index, payload_bytes))
+                series, blob = _get_series(tag), TaggedBlob(tag, BlobRef(shard, stream_id, index, payload_bytes))
+                found[series] = max(found.get(series, blob), blob, key=TaggedBlob.get_rank)
             end_index = segment.first_index
     return found.get(None), {series: blob for series, blob in found.items() if series is not None}
 
