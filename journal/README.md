@@ -182,7 +182,7 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [reference-estimator](reference-estimator.md) | An independent, centralized estimator |
 | [benchmark](benchmark.md) | The measurements and the promise checker; continued in false-value-check |
 | [false-value-check](false-value-check.md) | Checking every version for false values |
-| [independent-fault-check](independent-fault-check.md) | Power losses and lost disks on separate machines |
+| [independent-fault-check](independent-fault-check.md) | Each promise against what clients recorded under faults, by release |
 | [overlapping-faults](overlapping-faults.md) | Damaged disks during model changes and upgrades |
 | [storage-audit](storage-audit.md) | Trying to lose data in the archive and in backups |
 | [changed-tests](changed-tests.md) | Reviews of tests that were changed or relaxed |

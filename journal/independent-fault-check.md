@@ -227,3 +227,80 @@ paused versions for over 0.71 s. The load is far below the storm's, and P12, pow
 
 Two findings were the check's own errors: rounding of the published voltages alone puts a tie of 0.001 pu off by 0.18 MVA, and `GatewayClient` repeats the
 position that it knows, which rightly supersedes an older late report.
+
+## The check of 0.5.0
+
+`experiments/promise_check/` has its own power flow, gateways, fault schedule and checker. It uses only `GatewayClient`, `OperatorClient`, HTTP and
+the commands, and its checks follow the requirements and the user docs.
+
+A run has 19 nodes with TLS on four hosts, which are addresses of one machine's loopback device, and grows to five hosts and two shards. ACTIVSg500 or case300 has 38 or 22
+gateways, 15% unmetered buses and about 3,200 or 2,300 readings/s. Loads drift, and a trip, a closing or a load step comes every second. Meanwhile:
+
+- **Nodes** of every role are killed, paused, cut off in one or both directions, wiped, or restarted on an old copy of their disk: singly, in pairs and by host, without waiting
+  for recovery. Odd seeds lose a replica and an etcd member for 80 s. At the end all nodes are killed, and one replica of each shard returns empty.
+- **Gateways** are killed and paused, fall silent by region or all together, and are 2 to 4 s late by region or all together. The seed selects what is late: whole flushes, only
+  analog readings, or the uplink. They also resend old readings, and send conflicting and invalid ones.
+- **People** file true and false crew reports, change the model and undo that, revoke a credential, add a host and a shard, and move three areas.
+
+| Promise | How it was checked |
+|---|---|
+| P1 | Every acknowledged reading is read back after the last kill and wipe, and compared bit for bit. Power loss is not tested: a killed process keeps its page cache. |
+| P2 | No reading is stored twice, and no analog one that was not sent. Exactly the conflicts are flagged, and a past state at a conflict does not show it as observed. |
+| P3 | Every sent reading is stored, except those of the 1.5 s before a gateway's crash. An invalid one rejects no batch. Memory is not checked. |
+| P4 | Every decoded value and polled JSON value has a number exactly if it is not unknown. Responses name their version and time. File exports are not checked. |
+| P5 | False values, positions and energization, in every version and past state, and on a screen sampled every 0.25 s. Each observed value needs a reading of the last 5 s. In about 30 states of a run, no inferred value may vary on the null space of the fresh readings. Only the branch of a false crew report is exempt, until readings can refute it. |
+| P6 | Two subscribers, and a poller without a token on each API node: no answer is lower than what any client had seen. Each area of a version has the same bytes for both subscribers, and after the restart. |
+| P7 | The screen and the pollers against the as-of time and the newest acknowledged reading. Wrong clocks are not injected. |
+| P8 | Every past state is repeated after the restart. A version read as a past state equals what the subscriber saw. Upgrades are not tested. |
+| P9 | Past states as known at the end, 1.5 s after operations and within gateway faults, show their own time. |
+| P10 | `base_state_sha256` is recomputed from the subscriber's version, every unknown breaker is listed as assumed, and a repetition is equal. Results are not compared with the truth. |
+| P11 | Bus balances, unless a shunt is estimated, and tie flows against the voltages, unless any parameter is (about 12% of the states). |
+| P12, speed and resource targets | Not checked: the cores were shared and overloaded. |
+| P13 | The printed version is the first with the new model. P1, P6 and P8 hold across four changes. |
+| Crew reports | Each acknowledged one is listed and audited, and neither listed nor applied after its withdrawal or expiry. |
+| Breaker events | Each is a real operation within its bounds. In the last pass there were exactly two for each operation. |
+| Access | Requests without a credential, beyond the role, or with a revoked credential are refused, also by wiped and added API nodes. Gateways' and hosts' credentials are not tested. |
+| Spares, repair, growth | Every command ends, and `cluster status` is healthy at the end. |
+| Alarms, console, backups, archive, two centres, field devices, substations, N-1, switching orders, imports, faulty sensors | Not checked. |
+
+`plant.py` changes a record in 25 ways, such as a lost reading, a frozen breaker, a filled-in silent region or a torn version. The checker reported all 34 expected findings.
+
+### The last pass
+
+Commit `b635e9d0`, with seeds that had not been run before. Two runs shared seven busy cores, so node starts took up to 10 s.
+
+| Seed; what is late | 1002; flushes | 1003; analog readings | 1004; uplink | 1005; flushes, case300 |
+|---|---|---|---|---|
+| Duration, s; faults of nodes and gateway processes | 180; 26 | 180; 29 | 160; 20 | 160; 21 |
+| Silences and delays of gateways; of all of them | 6; 3 | 7; 3 | 5; 2 | 6; 3 |
+| Acknowledged readings; lost or changed | 574,385; 0 | 572,826; 0 | 528,050; 0 | 366,528; 0 |
+| Unacknowledged readings lost in gateway crashes | 0 | 0 | 273 | 162 |
+| Resent readings; conflicts; invalid readings | 4,969; 46; 337 | 4,933; 74; 0 | 4,312; 44; 0 | 3,471; 34; 196 |
+| Versions; polls; breaker operations | 1,004; 1,486; 103 | 1,009; 1,542; 99 | 836; 1,235; 92 | 599; 922; 54 |
+| Published values, millions; false ones, each in one version | 3.9; 0 | 4.1; 4 | 3.1; 0 | 0.7; 4 |
+| Versions with a position that was not true in the last 5 s | **2** | 0 | **1** | 0 |
+| Past states; what-ifs, all repeated | 73; 26 | 71; 25 | 62; 23 | 63; 17 |
+| Crew reports; forbidden requests | 32; 361 | 30; 381 | 27; 313 | 14; 324 |
+| Longest version gap, s; requests that failed after 30 s | 2.0; 0 | 6.8; 0 | 11.2; 1 | 17.3; 2 |
+| Other findings | 0 | 0 | 0 | 0 |
+
+Each gap over 2 s began with the loss of both sequencers, both API nodes or a majority, except one of 5.9 s in seed 1003, while a replica and an etcd member were away. Seed 1005 wiped a replica while
+another was away, so most of its versions knew almost nothing, as the [fault model](../docs/faults.md) says.
+
+### Findings in 0.5.0
+
+Six earlier runs (seeds 300 to 303, 305 and 306) had 255 faults and 2.9 million acknowledged readings, and lost none of those.
+
+1. **E50, open.** In seed 1002 a line tripped behind a late gateway, and a flow elsewhere fell from 76 to 4 MW. That branch's closed, freshly reported breaker was
+   shown as inferred open, with the flag `conflict`, in two versions (0.6 s). In seed 1004 the same happened to a flow of 5 MW in one version, 30 ms after a closing and without a late gateway.
+   Both are within the 5 s limit for a wrong position, but unknown would have been right.
+2. **H14, open, P5.** Seed 306 with case300: a past state 0.15 s after a step of 24 MW, as known 1 s later, had 703.6 ± 1.2 MW for a true 695.9, on two branches. Their gateways had been silent for 10 s, and had
+   delivered the readings of the step. The base had those flows as unknown. The state also differs from a correct reading by 7.6 sigma, so it is not exempt. The cause was not found.
+3. **Fixed.** `shards add` failed with "etcd has no quorum" after its write had been stored. Its repetition added a second shard, which cannot be removed. It now names the shard that was added, and adds none.
+4. **Not pursued.** In seed 302, a gateway process that stalled for seconds at a time lost unacknowledged readings of the 4.6 s before its crash; the docs say about 1 s. In seed 301, 29 nodes on three cores
+   paused versions for up to 36 s, mostly without an etcd quorum.
+
+Neither open finding has a test: a run's timing is not repeatable, and no smaller reproduction was built.
+
+Several first findings were the check's own errors. `GatewayClient` keeps claiming time while it drains. A false crew report rightly stays while its gateway is dead. `/v1/history/version` goes by the time at which
+operators saw a version, not by its as-of time. A past state 70 ms after a closing, before any gateway had sampled it, was rightly unknown around it.
