@@ -1,7 +1,6 @@
 # E143, E144: two cluster tests fail on overloaded cores (open)
 
-Both failed in one full run at a load average near 100. Neither cause is known, and neither has a deterministic test.
-It is not established whether the product or the test is at fault. Both tests are unchanged.
+Both failed in one full run at a load average near 100. E144 is a fault of the estimator. The cause of E143 is unknown, and it has no deterministic test.
 
 **E143.** In `test_transfer_split_stuck_status_and_hand_operated_coupler`, a version at least 2 s after a busbar transfer with a stuck status
 failed `assert_no_false_value`. Eight further runs on overloaded cores passed. The test checks one version, so the duration of the false value
@@ -10,4 +9,8 @@ is unknown. Untested hypothesis: the gateways stalled, and the version's as-of t
 **E144.** In `test_a_line_with_a_flow_is_not_drawn_as_open`, a line without status sensors is open in the model and carries a flow. After a cold start,
 the console showed no value of that flow for 120 s. Of 9 further runs on overloaded cores, 8 failed, 4 of them at that wait. In the other 4, the flow
 had a value at first, and the one-line diagram still drew the line as open when the assertion timed out. Gateways logged pauses in the
-failed runs. Untested hypothesis: the first frames lack some gateways, and the estimator keeps a conclusion that it drew from them.
+failed runs.
+
+The estimator alone reproduces E144 on that test's grid. Each of the 12 gateways was left out of the first three frames in turn.
+Without gateway index 6, the flow of 78 MW was published as 0 with the reason `BREAKER_OPEN`, and 9 sensors were rejected. Nine frames after that gateway's start,
+the flow was still unknown (`TOPOLOGY_UNKNOWN`). Without any other gateway, the third frame had the correct flow. The responsible code has not been located.
