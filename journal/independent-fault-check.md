@@ -267,7 +267,7 @@ gateways, 15% unmetered buses and about 3,200 or 2,300 readings/s. Loads drift, 
 
 ### The last pass
 
-Commit `b635e9d0`, with seeds that had not been run before. Two runs shared seven busy cores, so node starts took up to 10 s.
+Commit `b635e9d0`, with seeds that had not been run before. Two runs shared seven busy cores, which prolongs every restart.
 
 | Seed; what is late | 1002; flushes | 1003; analog readings | 1004; uplink | 1005; flushes, case300 |
 |---|---|---|---|---|
@@ -277,14 +277,14 @@ Commit `b635e9d0`, with seeds that had not been run before. Two runs shared seve
 | Unacknowledged readings lost in gateway crashes | 0 | 0 | 273 | 162 |
 | Resent readings; conflicts; invalid readings | 4,969; 46; 337 | 4,933; 74; 0 | 4,312; 44; 0 | 3,471; 34; 196 |
 | Versions; polls; breaker operations | 1,004; 1,486; 103 | 1,009; 1,542; 99 | 836; 1,235; 92 | 599; 922; 54 |
-| Published values, millions; false ones, each in one version | 3.9; 0 | 4.1; 4 | 3.1; 0 | 0.7; 4 |
+| Published values, millions; false ones, each at one as-of time only | 3.9; 0 | 4.1; 4 | 3.1; 0 | 0.7; 4 |
 | Versions with a position that was not true in the last 5 s | **2** | 0 | **1** | 0 |
 | Past states; what-ifs, all repeated | 73; 26 | 71; 25 | 62; 23 | 63; 17 |
 | Crew reports; forbidden requests | 32; 361 | 30; 381 | 27; 313 | 14; 324 |
 | Longest version gap, s; requests that failed after 30 s | 2.0; 0 | 6.8; 0 | 11.2; 1 | 17.3; 2 |
 | Other findings | 0 | 0 | 0 | 0 |
 
-Each gap over 2 s began with the loss of both sequencers, both API nodes or a majority, except one of 5.9 s in seed 1003, while a replica and an etcd member were away. Seed 1005 wiped a replica while
+Each gap over 3 s began with the loss of both sequencers, both API nodes or a majority, except one of 5.9 s in seed 1003, while a replica and an etcd member were away. Seed 1005 wiped a replica while
 another was away, so most of its versions knew almost nothing, as the [fault model](../docs/faults.md) says.
 
 ### Findings in 0.5.0
