@@ -69,6 +69,16 @@ archived file's object. Each empties its own file first, and the object goes an 
 An answer is stored after its version, and a pass takes 2.8 hours, over two steps of the horizon, so the version has gone when the key does. That can fail if the version is on another shard
 whose retention an outage has extended; the question is then computed again from the same inputs. A lost answer is not an expired one, and keeps its key. It is off by default, because a what-if's ID then gets 404.
 
+### An independent test of retention
+
+| Trial (model-run) | Result |
+|---|---|
+| A hedged write leaves two copies of a tagged blob, and one replica restarts | **Both objects were deleted.** A running replica pinned the copy that it saw last, and a restarted one that of the first stream. The highest `BlobRef` now wins on every replica. |
+| A replica is down or wiped while a pinned archived segment is due; directory and S3; nodes in one process | The split completes after its return, and every replica reads the pinned blobs |
+| The first replica to split is wiped before a peer splits; the same archives | **S43, not fixed.** It has deleted the object, so its replacement cannot copy the segment. The peers wait for the replacement's copies, and their repair finds no tombstone to adopt. They serve the pinned blobs from `live-blobs/`. A fix could let a replica split without confirmation once the object is gone. |
+| An audit file expires while an API node with a partial copy is down; nodes in one process | The owner takes the checksum mismatch for a rollback and renames its trail, which is copied again. No record within retention is lost. The partial file is never full, so its expired records stay on both nodes. |
+| Real processes with all three settings and `retention_s=120`; an API node down, a log node wiped; then a restart, a backup and a restore | The restored cluster has the model, the acknowledged alarm and the audit record. A stored answer was still served at an age of 165 s, for a cause that was not examined. The run was too short to fill an audit file or prune a run. |
+
 ## Backups
 
 | Option | Outcome |
