@@ -2,17 +2,20 @@
 
 import dataclasses
 import subprocess
+import time
 
 import numpy as np
 import pytest
 from playwright.sync_api import expect
 
 from gridtwin.model.assembly import build_system
-from gridtwin.model.sensors import SensorKind
+from gridtwin.model.sensors import FIRST_BRANCH_KIND, SensorKind
 from gridtwin.model.tables import select_rows
-from tests.console.field import TRIGGER_NAME, Field, create_system, find_branch
+from gridtwin.model.times import get_system_time_us
+from tests.console.field import REPORT_INTERVAL_S, TRIGGER_NAME, Field, create_system, find_branch
 from tests.console.pages import click_button, get_section, get_status, read_version, select_element
 from tests.console.test_workflow import EditedModel, get_module_command, save_model
+from tests.polling import TIMEOUT_S
 
 
 def create_unsensed_system(is_in_service):
@@ -32,9 +35,21 @@ def system():
 
 
 @pytest.fixture
-def live_page(open_page, supervisor):
-    with Field(create_unsensed_system(True), supervisor.config_path):
-        page = open_page()
+def live_page(open_page, supervisor, call):
+    """The gateways that meter the trigger line start first. For the other order, see E144."""
+    system, start_us = create_unsensed_system(True), get_system_time_us()
+    sensors, field = system.sensors, Field(system, supervisor.config_path)
+    is_meter = (sensors.kind >= FIRST_BRANCH_KIND) & (sensors.element_index == find_branch(system, TRIGGER_NAME))
+    first_gateways = set(sensors.gateway_index[is_meter].tolist())
+    field.offline_gateways, field.keeps_readings = set(range(len(sensors.gateway_id))) - first_gateways, False
+    with field:
+        page, deadline_s = open_page(), time.monotonic() + TIMEOUT_S
+        for gateway in first_gateways:
+            gateway_id = sensors.gateway_id[gateway].decode()
+            while not len(call("read_readings", start_us, get_system_time_us(), gateway_id=gateway_id)):
+                assert time.monotonic() < deadline_s, f"no reading of {gateway_id} is stored"
+                time.sleep(REPORT_INTERVAL_S)
+        field.offline_gateways = frozenset()
         expect(get_status(page)).to_contain_text("LIVE")
         yield page
 
