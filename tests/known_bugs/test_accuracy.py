@@ -1,5 +1,7 @@
 """Open bugs of the estimate's accuracy and sigmas. Each is in docs/known-issues.md."""
 
+import pytest
+
 from gridtwin.model.gateways import DELIVERY_ALLOWANCE_US
 from tests.estimation import test_indistinguishable_histories as histories
 from tests.estimation.timeline import Timeline, create_ring_system
@@ -24,6 +26,13 @@ def test_one_noisy_voltage_reading_does_not_move_the_estimate_by_its_whole_error
 async def test_a_frozen_gateway_beside_an_unmodelled_load_gives_no_invented_value():
     result = await replay_seed(460680)
     assert "state" not in result.list_failures(), result.examples
+
+
+@mark_open_bug("E51: two faults at once give a value that is false for over 2 s")
+@pytest.mark.parametrize("seed", [950087, 950232, 950518, 950651, 950744, 951031])
+async def test_two_faults_give_no_lasting_false_value(seed):
+    result = await replay_seed(seed)
+    assert "false_value" not in result.list_failures(), result.examples
 
 
 @mark_open_bug("E42: the flows of a large feeder that trips between offline gateways are false in its twin too")
