@@ -164,3 +164,8 @@ An independent, model-run review compared the tests below with their successors.
 | 1a2b4ce8; 38acb618 | They follow a header's size and a moved stub, with the same assertions (mutation for the latter) |
 | tests/topology and `test_balancing.py`, b62d0de1 to e70ebad4 | Only added assertions and cases. The load model gains a fixed cost, with the same limits. The harness's raw gateways now set `proves_clock`; `test_hidden_leads.py` covers the others (mutation). |
 | `put_segment` in `test_live_blobs.py` no longer hedges | The same assertions, and correct for a test that names one copy. But the ambiguity that it avoids was [a product fault](life-cycle.md#an-independent-test-of-retention). Added: `test_every_replica_pins_the_same_copy_of_a_hedged_blob`, which fails without the fix. |
+
+## The console's test of a line with a flow
+
+`test_a_line_with_a_flow_is_not_drawn_as_open` failed on busy cores because of [E144](bugs/E143-E144-failures-on-overloaded-cores.md), a fault of the estimator. Its cluster now has the right model, and only the page's is wrong.
+The assertion about the drawing is the same, but the estimator's part is left to `known_bugs/test_cold_start.py`, without a cluster. This change has had no independent review.

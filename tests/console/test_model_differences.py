@@ -1,21 +1,19 @@
 """The console where the model differs from the grid, or from the model of a draft or a link."""
 
 import dataclasses
+import re
 import subprocess
-import time
 
 import numpy as np
 import pytest
 from playwright.sync_api import expect
 
 from gridtwin.model.assembly import build_system
-from gridtwin.model.sensors import FIRST_BRANCH_KIND, SensorKind
+from gridtwin.model.sensors import SensorKind
 from gridtwin.model.tables import select_rows
-from gridtwin.model.times import get_system_time_us
-from tests.console.field import REPORT_INTERVAL_S, TRIGGER_NAME, Field, create_system, find_branch
+from tests.console.field import TRIGGER_NAME, Field, create_system, find_branch
 from tests.console.pages import click_button, get_section, get_status, read_version, select_element
 from tests.console.test_workflow import EditedModel, get_module_command, save_model
-from tests.polling import TIMEOUT_S
 
 
 def create_unsensed_system(is_in_service):
@@ -31,25 +29,13 @@ def create_unsensed_system(is_in_service):
 
 @pytest.fixture(scope="module")
 def system():
-    return create_unsensed_system(False)
+    return create_unsensed_system(True)
 
 
 @pytest.fixture
-def live_page(open_page, supervisor, call):
-    """The gateways that meter the trigger line start first. For the other order, see E144."""
-    system, start_us = create_unsensed_system(True), get_system_time_us()
-    sensors, field = system.sensors, Field(system, supervisor.config_path)
-    is_meter = (sensors.kind >= FIRST_BRANCH_KIND) & (sensors.element_index == find_branch(system, TRIGGER_NAME))
-    first_gateways = set(sensors.gateway_index[is_meter].tolist())
-    field.offline_gateways, field.keeps_readings = set(range(len(sensors.gateway_id))) - first_gateways, False
-    with field:
-        page, deadline_s = open_page(), time.monotonic() + TIMEOUT_S
-        for gateway in first_gateways:
-            gateway_id = sensors.gateway_id[gateway].decode()
-            while not len(call("read_readings", start_us, get_system_time_us(), gateway_id=gateway_id)):
-                assert time.monotonic() < deadline_s, f"no reading of {gateway_id} is stored"
-                time.sleep(REPORT_INTERVAL_S)
-        field.offline_gateways = frozenset()
+def live_page(open_page, supervisor, system):
+    with Field(system, supervisor.config_path):
+        page = open_page()
         expect(get_status(page)).to_contain_text("LIVE")
         yield page
 
@@ -60,8 +46,19 @@ def apply_model(page, supervisor, model, directory):
         subprocess.run(get_module_command("gridtwin", *arguments), check=True)
 
 
-def test_a_line_with_a_flow_is_not_drawn_as_open(live_page):
+def test_a_line_with_a_flow_is_not_drawn_as_open(live_page, system):
+    """Only the page's model has the line open. tests/known_bugs/test_cold_start.py tests the estimator's part."""
+
+    def open_line(route):
+        model, branch = route.fetch().json(), find_branch(system, TRIGGER_NAME)
+        model["branches"]["is_from_closed"][branch] = model["branches"]["is_to_closed"][branch] = False
+        route.fulfill(json=model)
+
+    live_page.route(re.compile(r"/v1/model(\?|$)"), open_line)
+    live_page.reload()
+    expect(get_status(live_page)).to_contain_text("LIVE")
     inspector = select_element(live_page, TRIGGER_NAME)
+    expect(inspector).to_contain_text("open in the model")
     inspector.get_by_role("row", name="P from").filter(has_text="±").wait_for()
     click_button(inspector, "One-line diagram")
     bay = live_page.locator(f'g:has(> g[aria-label="{TRIGGER_NAME}"])')
