@@ -128,3 +128,13 @@ And an opening that no status and no own meter shows could wait for a second sea
 | 15 | 2 | 74.2% | 3.0 s: 31.5 MW for 18.3, with a sigma of 1.8 |
 
 Seeds 11 to 14 also have sampled versions with inferred values that the reference does not determine: voltages, angles, and flows, some of them 0 behind an open breaker. Those were not traced and have no test yet.
+
+The same five seeds then ran once each on four cores of a nearly idle machine. The gateways were as late, and the scenario still does not pass:
+
+| Seed | 11 | 12 | 13 | 14 | 15 |
+|---|---|---|---|---|---|
+| Violations | 2, an inferred angle that the readings do not determine | 0 | 0 | 0 | 0 |
+| Coverage, % | 91.5 | 95.5 | 96.6 | 93.4 | 95.2 |
+| At `e70ebad`, before [the extended lag](very-late-gateways.md): violations; coverage, % | | | 10; 87.2 | 0; 87.3 | |
+
+So the long false values need starved servers too. The two pairs show no regression, but the old code was not measured on overloaded cores.
