@@ -168,4 +168,4 @@ An independent, model-run review compared the tests below with their successors.
 ## The console's test of a line with a flow
 
 `test_a_line_with_a_flow_is_not_drawn_as_open` failed on busy cores because of [E144](bugs/E143-E144-failures-on-overloaded-cores.md), a fault of the estimator. Its cluster now has the right model, and only the page's is wrong.
-The assertion about the drawing is the same, but the estimator's part is left to `known_bugs/test_cold_start.py`, without a cluster. This change has had no independent review.
+The assertion about the drawing is the same, but the estimator's part is left to `known_bugs/test_cold_start.py`, without a cluster. A model-run review, by reading only, found it as strict for the console, and narrower from end to end.
