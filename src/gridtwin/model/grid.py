@@ -14,7 +14,7 @@ from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64A
 
 UNLIMITED_MW = 1e9
 """A generator with this capacity at a slack bus is an external grid."""
-IMPORTER_REVISION = 1
+IMPORTER_REVISION = 2
 """Increment it when a file that was accepted gives another grid, so that clusters ask for their model again."""
 
 
@@ -91,9 +91,12 @@ class Buses:
     max_voltage_pu: FloatArray
     source_id: TextArray = field(default_factory=create_undeclared_texts)
     """The identifier in a file whose identifiers are texts."""
+    is_boundary: BoolArray = field(default_factory=create_undeclared_flags)
+    """True where the load stands for a neighbouring grid, which can energize the bus whatever its schedule."""
 
     def __post_init__(self) -> None:
-        expand_undeclared_column(self, "source_id", len(self))
+        for name in ("source_id", "is_boundary"):
+            expand_undeclared_column(self, name, len(self))
 
     def __len__(self) -> int:
         return len(self.id)
@@ -334,6 +337,17 @@ def find_shunt_buses(grid: Grid) -> BoolArray:
     has_shunt = (grid.buses.shunt_conductance_pu != 0) | (grid.buses.shunt_susceptance_pu != 0)
     has_shunt[grid.shunt_steps.bus_index] = True
     return np.asarray(has_shunt)
+
+
+def find_source_buses(grid: Grid, is_unit_available: BoolArray | None = None) -> BoolArray:
+    """Return the buses that can energize an island: slacks, neighbouring grids, negative loads and generators.
+
+    `is_unit_available` selects the generators. By default all count, also those that the model has out of service.
+    """
+    buses, unit_buses = grid.buses, grid.generators.bus_index
+    is_source = buses.is_slack | buses.is_boundary | (buses.load_p_mw < 0)
+    is_source[unit_buses if is_unit_available is None else unit_buses[is_unit_available]] = True
+    return np.asarray(is_source)
 
 
 def get_end_buses(grid: Grid) -> IndexArray:

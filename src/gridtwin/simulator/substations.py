@@ -108,7 +108,7 @@ def add_substations(grid: Grid, sensors: Sensors, seed: int, layout: str | None 
     suffixes = np.where(is_busbar[bus_count:], b" II", join_text(b" N", numbers))
     nodes = replace(nodes, name=np.concatenate([buses.name, join_text(nodes.name[bus_count:], suffixes)]))
     for targets, columns in (
-        (load_node, ("load_p_mw", "load_q_mvar")),
+        (load_node, ("load_p_mw", "load_q_mvar", "is_boundary")),
         (generator_node, ("is_slack",)),
         (shunt_node, ("shunt_conductance_pu", "shunt_susceptance_pu")),
     ):

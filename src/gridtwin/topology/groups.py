@@ -10,7 +10,7 @@ from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64A
 from gridtwin.model.catalog import get_keys
 from gridtwin.model.frame import Evidence
 from gridtwin.model.graph import find_components, find_group_maxima
-from gridtwin.model.grid import find_shunt_buses, get_end_buses, has_switches, is_undeclared
+from gridtwin.model.grid import find_shunt_buses, find_source_buses, get_end_buses, has_switches, is_undeclared
 from gridtwin.model.sensors import ELEMENT_TYPES, ElementType, SensorKind
 from gridtwin.model.state import BUS_COLUMNS, Reason, State
 from gridtwin.model.system import System
@@ -293,9 +293,7 @@ class SwitchGroups:
             terminals[name] = localize_rows(partition.quantity_start, map_bus_quantities(system, kind)[bus])
         areas = self.group_area[self.bus_group[bus]]
         terminals["whole_branch"] = localize_rows(partition.branch_start, self.bays.branch, areas)
-        is_source = system.grid.buses.is_slack | (system.grid.buses.load_p_mw < 0)
-        is_source[system.grid.generators.bus_index] = True
-        terminals["is_source"] = is_source[bus]
+        terminals["is_source"] = find_source_buses(system.grid)[bus]
         self._set_open_end_voltages()
 
     def _set_open_end_voltages(self) -> None:

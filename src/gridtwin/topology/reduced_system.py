@@ -74,7 +74,7 @@ def _reduce_buses(groups: SwitchGroups, is_compact: BoolArray) -> tuple[Buses, R
     is_empty = ~is_copy & groups.is_satellite[sources]
     for name in ("shunt_conductance_pu", "shunt_susceptance_pu", "load_p_mw", "load_q_mvar", "is_slack"):
         getattr(reduced, name)[is_empty] = 0
-    reduced.is_zero_injection[is_empty] = True
+    reduced.is_zero_injection[is_empty], reduced.is_boundary[is_empty] = True, False
     return reduced, row_map, bus_index, head_index[groups.section_head]
 
 

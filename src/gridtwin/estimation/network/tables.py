@@ -10,7 +10,7 @@ from gridtwin.estimation.network.corrections import set_all_branch_terms, update
 from gridtwin.estimation.network.layout import Tables
 from gridtwin.estimation.parameters import MAX_CONDITIONAL_SIGMA
 from gridtwin.model.frame import NO_AGE_US
-from gridtwin.model.grid import Branches
+from gridtwin.model.grid import Branches, find_source_buses
 from gridtwin.model.sensors import (
     FIRST_BRANCH_KIND,
     IS_DISCRETE,
@@ -81,10 +81,9 @@ class TableBuilder:
         self.max_reading_age_us = int(compute_max_reading_age_us(system.sensors).max(initial=MAX_READING_AGE_US))
         """A reported change is remembered this long, because a search compares it with other areas' readings too."""
         is_status = system.sensors.kind == SensorKind.GENERATOR_STATUS
-        self.is_source = np.array(grid.buses.is_slack)
-        self.is_source[grid.generators.bus_index[grid.generators.is_in_service]] = True
-        self.is_source[grid.generators.bus_index[system.sensors.element_index[is_status]]] = True
-        self.is_source |= grid.buses.load_p_mw < 0
+        is_available = grid.generators.is_in_service.copy()
+        is_available[system.sensors.element_index[is_status]] = True
+        self.is_source = find_source_buses(grid, is_available)
         self._reference_rank = np.argsort(np.lexsort((grid.buses.id, ~grid.buses.is_slack)))
         self._has_breaker = np.zeros((len(grid.branches), 2), np.bool_)
         self._has_breaker[system.breakers.branch_index, system.breakers.side] = True

@@ -33,6 +33,7 @@ def add_injections(builder: GridBuilder, tables: Tables, nodes: Nodes, boundary_
     builder.add_loads(np.arange(len(power), dtype=np.int32), power != 0, power)
     lines = tables["boundary_lines"]
     builder.add_loads(boundary_buses, lines["tie_line_id"] == b"", _get_power(lines, "p0", "q0"))
+    builder.buses.is_boundary[boundary_buses[lines["tie_line_id"] == b""]] = True
     _add_compensators(builder, tables["static_var_compensators"], nodes)
     _add_shunts(builder, tables, nodes)
 
