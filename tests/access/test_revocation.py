@@ -43,6 +43,12 @@ def test_a_name_that_was_never_issued_is_refused(running_cluster):
         )
 
 
+def test_an_empty_host_name_does_not_revoke_the_administrator(running_cluster):
+    """A501."""
+    assert "has no node" in run_command("cluster", "remove-host", running_cluster.config_path, "", expected_status=1)
+    run_command("credentials", "list", running_cluster.config_path)
+
+
 def test_a_recovered_administrators_directory_undoes_no_later_revocation(running_cluster, tmp_path):
     config_path, directory = running_cluster.config_path, tmp_path / "recovered"
     credentials = [fetch_credential(config_path, "viewer", name) for name in ("bob", "eve", "viewer")]

@@ -2,13 +2,21 @@
 
 import random
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
+from gridtwin.backup import secret_files
+from gridtwin.backup.registry_copies import copy_to_key_directories
+from gridtwin.backup.snapshots import Backup
+from gridtwin.cluster.confirmation import carry_over_registry
+from gridtwin.cluster.node_list import copy_node_list
 from gridtwin.cluster.pairing import describe_partner
+from gridtwin.cluster.registry_editor import RegistryEditor
 from gridtwin.cluster.rotation import begin_rotation, finish_rotation
 from gridtwin.errors import AuthenticationError, InvalidInputError
+from gridtwin.metadata.memory import MemoryStore
 from gridtwin.rollout.stamps import StampRecord, compute_stamp_us
 from gridtwin.runtime.config import NodeConfig
 from gridtwin.runtime.registry import State
@@ -93,6 +101,63 @@ def test_a_credential_of_either_centre_is_valid_at_both_and_outlasts_the_pair(ce
     south.copy_from(north)
     north.change_registry(lambda registry: replace(registry, partner=None))
     assert north.select_valid(credentials) == south.select_valid(credentials) == credentials
+
+
+@pytest.mark.parametrize("is_after_backup", [False, True])
+async def test_a_restore_keeps_the_changes_that_the_partner_has_made(centres, tmp_path, monkeypatch, is_after_backup):
+    """R502."""
+    monkeypatch.setenv("GRIDTWIN_KEY_DIRECTORY", str(tmp_path / "keys"))
+    monkeypatch.setattr("gridtwin.cluster.registry_exchange.ask_nodes", AsyncMock())
+    (north, south), backup = centres, Backup(str(tmp_path / "backup"), None)
+    revoked, editor = north.issue_credential("a"), RegistryEditor(north.config, north.security, MemoryStore(), None)
+    backup.objects.create_markers()
+    await secret_files.record_backup_target(backup, north.config, editor, print)
+    south.copy_from(north)
+    south.change_registry(lambda registry: registry.revoke_subjects("gateway/a"))
+    issued = south.issue_credential("b")
+    if is_after_backup:
+        copy_to_key_directories(south.verifier.signed, south.verifier.ca_certificate, print)
+    else:
+        north.copy_from(south)
+        await secret_files.record_backup_target(backup, north.config, editor, print)
+    config = replace(north.config, incarnation_id="1" * 24)
+    secret_files.restore_credentials(backup, config, [], print, is_new_authority=False)
+    north.verifier = Security.from_config(config).credentials
+    assert north.select_valid([revoked, issued]) == {issued}
+
+
+def test_a_restored_partner_is_dialed_at_the_addresses_with_which_it_was_paired(centres):
+    """R503."""
+    north, south = centres
+
+    def list_ports():
+        return [node.port for node in north.verifier.registry.partner.nodes]
+
+    def move_nodes(offset, **settings):
+        return replace(south.config, nodes=tuple(replace(n, port=n.port + offset) for n in NODES), **settings)
+
+    south.change_registry(lambda registry: copy_node_list(move_nodes(10, nodes_revision=1), registry))
+    north.copy_from(south)
+    assert list_ports() == [11, 15]
+    carry_over_registry(restored := move_nodes(20, nodes_revision=1, incarnation_id="1" * 24))
+    north.change_registry(lambda registry: replace(registry, partner=describe_partner(restored, "other", "own")))
+    assert list_ports() == [21, 25]
+    issuer = LocalIssuer(security := Security.from_config(restored))
+    issuer.change_registry(lambda registry: copy_node_list(move_nodes(30, nodes_revision=2), registry))
+    north.verifier.offer_partner_registry(security.credentials.signed.data)
+    assert list_ports() == [31, 35]
+
+
+def test_a_credential_that_is_issued_again_in_a_rotation_works_until_its_end(centres):
+    """A509."""
+    north, south = centres
+    outgoing = north.issue_credential("a")
+    north.change_registry(lambda registry: begin_rotation(registry)[0])
+    credentials = [outgoing, north.issue_credential("a"), north.issue_credential("a")]
+    south.copy_from(north)
+    assert north.select_valid(credentials) == south.select_valid(credentials) == {outgoing, credentials[2]}
+    north.change_registry(finish_rotation)
+    assert north.select_valid(credentials) == {credentials[2]}
 
 
 def test_only_the_partners_authority_signs_its_registry(centres, tmp_path):

@@ -93,7 +93,8 @@ async def record_backup_target(backup: Backup, config: ClusterConfig, editor: Re
         report(f"warning: the backup key was not saved; set {KEY_DIRECTORY_VARIABLE} to a writable directory: {error}")
     if signed is None:
         return
-    if signed.registry.backup_target != target:
+    # The partner's changes are merged only in memory until a registry is signed.
+    if signed.registry != replace(editor.merged_registry, backup_target=target):
         try:
             signed = await editor.change_registry(lambda registry: replace(registry, backup_target=target))
             await editor.write_store()
@@ -152,9 +153,18 @@ def restore_credentials(
     paths = SecretPaths.from_config(config)
     ca_certificate = read_certificate(paths.ca_certificate)
     candidates = _find_candidates(backup, config, records, report)
-    signed_registries, is_complete = _read_recorded_registries(ca_certificate, report)
+    signed_registries, is_complete = _read_recorded_registries(keys := KeyDirectory(ca_certificate), report)
     recorded = [signed.registry for signed in signed_registries]
-    registry, withdrawn = select_registry(candidates := candidates + recorded)
+    candidates += recorded
+    for authority in {item.partner.authority for item in candidates if item.partner}:
+        partner_registries, is_intact = _read_recorded_registries(keys.get_partner_directory(authority), report)
+        is_complete &= is_intact
+        for other in sorted((signed.registry for signed in partner_registries), key=lambda item: item.signed_us):
+            candidates = [
+                item.merge_partner(other) if item.partner and item.partner.authority == authority else item
+                for item in candidates
+            ]
+    registry, withdrawn = select_registry(candidates)
     paths.registry.unlink(missing_ok=True)
     retire_certificates(paths)
     delete_cluster_keys(paths)
@@ -179,7 +189,7 @@ def restore_credentials(
 def recover_registry(backup: Backup, paths: SecretPaths, incarnation_id: str | None, report: Report) -> None:
     """Replace the snapshot's registry by the newest that the backup or the key directory has for `incarnation_id`."""
     ca_certificate = read_certificate(paths.ca_certificate)
-    recorded, _ = _read_recorded_registries(ca_certificate, report)
+    recorded, _ = _read_recorded_registries(KeyDirectory(ca_certificate), report)
     for signed in *_read_appended_registries(backup, ca_certificate, report), *recorded:
         if signed.registry.incarnation_id == incarnation_id:
             save_registry(signed, paths.registry, ca_certificate)
@@ -203,12 +213,12 @@ def _read_appended_registries(backup: Backup, ca_certificate: x509.Certificate, 
     return registries
 
 
-def _read_recorded_registries(ca_certificate: x509.Certificate, report: Report) -> tuple[list[SignedRegistry], bool]:
-    """Return those of this machine's key directory, and whether all of them are intact."""
+def _read_recorded_registries(keys: KeyDirectory, report: Report) -> tuple[list[SignedRegistry], bool]:
+    """Return those of `keys`, and whether all of them are intact."""
     registries, is_complete = [], True
-    for path in KeyDirectory(ca_certificate).list_registry_paths():
+    for path in keys.list_registry_paths():
         try:
-            registries += [signed] if (signed := read_registry(path, ca_certificate)) else []
+            registries += [signed] if (signed := read_registry(path, keys.ca_certificate)) else []
         except InvalidInputError as error:
             report(f"warning: {error}")
             is_complete = False

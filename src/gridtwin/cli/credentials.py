@@ -39,7 +39,10 @@ def issue_credential(
         list[str] | None, typer.Option(help="HOST:PORT of a proxy or NAT to dial instead of the nodes; repeatable.")
     ] = None,
 ) -> None:
-    """Write a connection profile with a new credential. Earlier credentials of NAME stop working."""
+    """Write a connection profile with a new credential. Earlier credentials of NAME stop working.
+
+    During a rotation, the one from before `switch` works until `retire`, unless its role differs.
+    """
     import os
 
     from msgspec.structs import replace
@@ -48,7 +51,7 @@ def issue_credential(
     from gridtwin.cluster.initialization import create_profile
     from gridtwin.log.membership import fetch_membership
     from gridtwin.runtime.config_file import load_config, parse_public_address
-    from gridtwin.runtime.credentials import validate_name
+    from gridtwin.runtime.credentials import parse_principal, validate_name
     from gridtwin.runtime.profile import save_profile
     from gridtwin.runtime.tls_policy import is_loopback
 
@@ -68,10 +71,12 @@ def issue_credential(
         return registry.add_credentials([credential := registry.create_credential(role.value, name)])
 
     async def issue(cluster: Connections) -> None:
-        async with change_registry(cluster, add_credential):
+        async with change_registry(cluster, add_credential) as signed:
             profile = create_profile(config, credential, shard)
             tls = "always" if address and not is_loopback(config.nodes[0].host) else profile.tls  # Also in a tunnel.
             save_profile(replace(profile, addresses=addresses or profile.addresses, tls=tls), output)
+        if sum(entry.is_valid for entry in signed.registry.entries[parse_principal(credential).subject]) > 1:
+            typer.echo(f"The earlier credential of {name} works until `rotate-key retire`; if it has leaked, revoke it")
 
     run_operation(config, issue)
     typer.echo(f"Wrote {output} for {name} with role {role}")
@@ -85,7 +90,7 @@ def revoke_credential(
 ) -> None:
     """Revoke the credential of NAME, and close its open connections. It names the nodes that do not confirm that."""
     from gridtwin.cli.registry_changes import change_registry
-    from gridtwin.runtime.certificates import read_issued_serials
+    from gridtwin.runtime.certificates import find_serials_of_host
     from gridtwin.runtime.config_file import load_config
     from gridtwin.runtime.credentials import format_subject
     from gridtwin.runtime.secret_paths import SecretPaths
@@ -98,7 +103,7 @@ def revoke_credential(
         raise InvalidInputError(f"host={name!r} is the cluster's only one, so revoking it would stop every node")
 
     def revoke_host(registry: "Registry") -> "Registry":
-        serials = read_issued_serials(paths).get(name, ()) if name else ()
+        serials = find_serials_of_host(paths, name)
         if not serials and all(node.host != name for node in config.nodes):
             raise NotFoundError(f"no certificate was issued to host={name!r}")
         return registry.revoke_host(name, serials)

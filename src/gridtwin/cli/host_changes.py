@@ -18,7 +18,7 @@ from gridtwin.cluster.placement import Host, place_added_shards
 from gridtwin.cluster.replica_groups import ReplicaGroups
 from gridtwin.errors import InvalidInputError, NotFoundError, UnavailableError
 from gridtwin.files import read_toml
-from gridtwin.runtime.certificates import certify_nodes, read_issued_serials
+from gridtwin.runtime.certificates import certify_nodes, find_serials_of_host
 from gridtwin.runtime.config import ClusterConfig, NodeConfig, Role, normalize_domain
 from gridtwin.runtime.config_file import resolve_config_path, save_config, validate_config
 from gridtwin.runtime.registry import Registry
@@ -80,9 +80,9 @@ class HostChange:
     async def remove_host(self, host: str, timeout_s: float) -> None:
         await self._prepare_change()
         is_listed = any(node.host == host for node in self._config.nodes)
-        if is_listed or host not in read_issued_serials(self._cluster.security.paths):
+        if is_listed or not find_serials_of_host(self._cluster.security.paths, host):
             await self._remove_nodes(host, timeout_s)
-        serials = read_issued_serials(self._cluster.security.paths).get(host, [])
+        serials = find_serials_of_host(self._cluster.security.paths, host)
         async with change_registry(self._cluster, lambda registry: registry.revoke_host(host, serials), host):
             print_progress("Its certificates are revoked; the etcd members restart in turn to apply that")
 

@@ -79,7 +79,9 @@ def read_directory_registry(config: ClusterConfig) -> Registry:
 def describe_partner(config: ClusterConfig, name: str, own_name: str) -> Partner:
     """Return what the centre `own_name` must know of the cluster of `config`."""
     nodes = tuple(node for node in config.nodes if node.role in ("api", "log"))
-    return Partner(own_name, name, SecretPaths.from_config(config).ca_certificate.read_text(), config.tls, nodes)
+    ca_text = SecretPaths.from_config(config).ca_certificate.read_text()
+    signed_us = read_directory_registry(config).signed_us
+    return Partner(own_name, name, ca_text, config.tls, nodes, config.incarnation_id, config.nodes_revision, signed_us)
 
 
 def adopt_first_centre(config_path: Path, first_path: Path, registry: Registry, names: tuple[str, str]) -> None:

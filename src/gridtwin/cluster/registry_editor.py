@@ -27,6 +27,11 @@ class RegistryEditor:
         self._config, self._store, self._peers = config, store, peers
         self._paths, self._verifier = security.paths, security.credentials
 
+    @property
+    def merged_registry(self) -> Registry:
+        """The last fetched registry, with what the partner's adds to it."""
+        return self._verifier.registry
+
     async def fetch_registry(self) -> SignedRegistry | None:
         """Return the newest of the directory's, the nodes' and the store's, or None if the cluster has none."""
         await self._fetch_revision()

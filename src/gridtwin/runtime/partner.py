@@ -23,6 +23,10 @@ class Partner(msgspec.Struct, frozen=True):
     """PEM text. Each centre has its own authority."""
     tls: TlsMode
     nodes: tuple[NodeConfig, ...]
+    incarnation_id: str | None = None
+    nodes_revision: int = 0
+    signed_us: int = 0
+    """These three identify the configuration and registry from which `nodes` stem."""
 
     @property
     def authority(self) -> x509.Certificate:

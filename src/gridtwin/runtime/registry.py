@@ -9,7 +9,7 @@ import hashlib
 import secrets
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from enum import IntEnum
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 
 import msgspec
@@ -96,6 +96,8 @@ class Registry(msgspec.Struct, frozen=True):
     nodes_revision: int = 0
     """As in ClusterConfig. `nodes` is empty while it is 0."""
     partner: Partner | None = None
+    started_us: int = 0
+    """When a restore or reset made credentials valid in this incarnation; 0 if 0.5.0 or earlier did that."""
 
     @property
     def order(self) -> tuple[int, int]:
@@ -112,11 +114,16 @@ class Registry(msgspec.Struct, frozen=True):
         return f"{format_body(TOKEN_PREFIX, principal)}.{encode_base64(secrets.token_bytes(SECRET_BYTES))}"
 
     def add_credentials(self, credentials: Iterable[str], *, keeps_earlier: bool = False) -> "Registry":
-        """Revoke the earlier credentials of the same names, unless it `keeps_earlier`."""
+        """Revoke the earlier credentials of the same names, unless it `keeps_earlier`.
+
+        An outgoing one of the same role stays valid until its rotation is finished.
+        """
         entries = dict(self.entries)
         for entry in map(create_entry, credentials):
             earlier = entries.get(subject := entry.principal.subject, ())
-            entries[subject] = (*(earlier if keeps_earlier else _set_state(earlier, State.REVOKED)), entry)
+            if not keeps_earlier:
+                earlier = _set_state(earlier, State.REVOKED, partial(_is_replaced_by, entry))
+            entries[subject] = (*earlier, entry)
         return replace(self, entries=entries)
 
     def set_state(self, state: State, is_selected: Callable[[Entry], bool]) -> "Registry":
@@ -161,9 +168,21 @@ class Registry(msgspec.Struct, frozen=True):
                 ordered = sorted(merged.values(), key=lambda entry: (entry.generation, entry.digest))
                 entries[subject] = _set_state(ordered, State.VALID, lambda _: False)
         partner = self.partner
-        if partner is not None and other.nodes:
-            partner = replace(partner, nodes=tuple(node for node in other.nodes if node.role in PUBLIC_ROLES))
+        if partner is not None and other.has_later_nodes(partner):
+            partner = replace(
+                partner,
+                nodes=tuple(node for node in other.nodes if node.role in PUBLIC_ROLES),
+                incarnation_id=other.incarnation_id,
+                nodes_revision=other.nodes_revision,
+                signed_us=other.signed_us,
+            )
         return replace(self, entries=entries, partner=partner)
+
+    def has_later_nodes(self, described: Partner) -> bool:
+        """Return whether this registry's list supersedes `described`, which is the other centre's view of this one."""
+        if self.incarnation_id == described.incarnation_id:
+            return self.nodes_revision > described.nodes_revision
+        return bool(self.nodes) and self.signed_us > described.signed_us
 
 
 class SignedRegistry:
@@ -230,6 +249,10 @@ def create_entry(credential: str) -> Entry:
     holder = parse_principal(credential)
     session_key = b"" if holder.role == "gateway" else derive_session_key(credential).public_key().public_bytes_raw()
     return Entry(holder.role, holder.name, holder.generation, compute_digest(credential), session_key)
+
+
+def _is_replaced_by(successor: Entry, entry: Entry) -> bool:
+    return entry.state != State.OUTGOING or entry.role != successor.role
 
 
 def _set_state(
