@@ -6,24 +6,24 @@ from pathlib import Path
 
 import msgspec
 
+from gridtwin.backup.histories import select_snapshot
 from gridtwin.backup.secret_files import Report, find_backup_key, is_secret_name, recover_registry, restore_secret_files
 from gridtwin.backup.snapshots import Backup
 from gridtwin.cluster.initialization import require_empty_directory, sync_tree
-from gridtwin.errors import NotFoundError
 from gridtwin.files import write_file_atomically
-from gridtwin.runtime.config import ClusterConfig
 from gridtwin.runtime.config_file import CONFIG_FILE_NAME, save_config
 from gridtwin.runtime.secret_paths import SecretPaths
 
 
-def recover_directory(backup: Backup, directory: Path, key_paths: Sequence[Path], report: Report) -> None:
+def recover_directory(
+    backup: Backup, directory: Path, key_paths: Sequence[Path], report: Report, snapshot_number: int | None = None
+) -> None:
     """The incarnation stays the same. Its registry may be old, but each command takes the newest from the cluster."""
-    if (found := backup.find_complete_snapshot(backup.find_last_number())) is None:
-        raise NotFoundError(f"{backup.location} holds no complete backup")
-    files = found[1].files
+    _, state = select_snapshot(backup, snapshot_number, report)
+    files = state.files
     backup.require_relative_names(files)
     key = find_backup_key(backup, files, key_paths)
-    config = msgspec.toml.decode(backup.read_file(files[CONFIG_FILE_NAME]).decode("utf-8-sig"), type=ClusterConfig)
+    config = backup.read_config(files[CONFIG_FILE_NAME])
     require_empty_directory(directory)
     directory.mkdir(parents=True, exist_ok=True)
     try:

@@ -1,6 +1,6 @@
 """The layout of a backup. No object is ever replaced or listed.
 
-snapshots/NNNNNNNN   what one run, or one minute of it, has added; numbered from 1
+snapshots/NNNNNNNN   what one run, or one minute of it, has added to its incarnation's chain; numbered from 1
 snapshot-copies/...  the same again, because every later snapshot depends on it
 files/CHECKSUM       a file of the cluster's directory, an audit file, or the metadata
 file-copies/...      the same again, because a restore needs every one
@@ -9,6 +9,7 @@ shard-N/...          segments, as in an archive
 """
 
 import contextlib
+import functools
 import io
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import PurePosixPath
@@ -20,6 +21,8 @@ from xxhash import xxh3_64_digest, xxh3_64_intdigest
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.log.object_stores import MissingObjectError, VerifiedObjects, open_object_store
 from gridtwin.log.segment import CorruptSegmentError, Segment
+from gridtwin.runtime.config import ClusterConfig
+from gridtwin.runtime.config_file import CONFIG_FILE_NAME
 
 SNAPSHOT_MAGIC = b"gridtwin backup 1\n"
 CHECKSUM_BYTES = 8
@@ -49,16 +52,22 @@ class ClusterState(msgspec.Struct):
     """Of each shard that no longer has its initial members."""
     lost_overrides: dict[int, list[Segment]] = {}
     """Each shard's tombstones that can stand for an override. An earlier snapshot may still have their entries."""
+    started_us: int = 0
+    """As in Registry."""
 
 
 class Snapshot(msgspec.Struct):
     cluster_id: str
     stored_counts: ShardCounts
-    """What this snapshot and the earlier ones hold together."""
+    """What this snapshot and the earlier ones of its chain hold together."""
     segments: list[tuple[int, Segment]]
     """With their shards. Each continues its stream."""
     state: ClusterState | None = None
     """None if this only records the progress of a run."""
+    incarnation: str | None = None
+    """The result of `format_incarnation`. Releases up to 0.5.0 wrote neither this nor `parent_number`."""
+    parent_number: int | None = None
+    """The snapshot that this one continues, or 0. None stands for the preceding number."""
 
 
 class Backup:
@@ -68,6 +77,7 @@ class Backup:
         self._store = open_object_store(location, endpoint_url)
         self.objects = VerifiedObjects([self._store])
         self.location, self.endpoint_url = location, endpoint_url
+        self.read_config = functools.lru_cache(1)(lambda checksum: decode_config(self.read_file(checksum)))
 
     def find_last_number(self) -> int:
         """Return 0 if there is no snapshot."""
@@ -177,6 +187,13 @@ class Backup:
                 self.objects.verify_object(key, checksum)
             except CorruptSegmentError as error:
                 yield str(error)
+
+
+def decode_config(content: bytes) -> ClusterConfig:
+    try:
+        return msgspec.toml.decode(content.decode("utf-8-sig"), type=ClusterConfig)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InvalidInputError(f"{CONFIG_FILE_NAME} is invalid: {error}") from error
 
 
 def _find_last_number(has_number: Callable[[int], bool]) -> int:

@@ -5,6 +5,7 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
+from gridtwin.backup.histories import list_segments
 from gridtwin.backup.secret_files import read_ca_certificate
 from gridtwin.backup.snapshots import Backup, ClusterState
 from gridtwin.errors import InvalidInputError
@@ -14,7 +15,7 @@ from gridtwin.runtime.registry import SignedRegistry
 
 
 def find_damage(backup: Backup, last_number: int) -> Iterator[str]:
-    """Describe each damaged or missing object of the snapshots up to `last_number`.
+    """Describe each damaged or missing object of the snapshots up to `last_number`, and a gap in the last one.
 
     Raises InvalidInputError if both copies of a snapshot are damaged.
     """
@@ -35,6 +36,11 @@ def find_damage(backup: Backup, last_number: int) -> Iterator[str]:
                     yield str(error)
     if (complete := backup.find_complete_snapshot(last_number)) is not None:
         yield from _find_damaged_registries(backup, complete[1])
+        try:
+            for _ in list_segments(backup, complete[0], complete[1].entry_counts, lambda _: None):
+                pass
+        except InvalidInputError as error:
+            yield str(error)
     for checksum in has_copy:
         yield from backup.find_damaged_file_copies(checksum, has_copy[checksum])
 

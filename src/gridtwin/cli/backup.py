@@ -1,5 +1,6 @@
 """`gridtwin backup` and `gridtwin restore`."""
 
+import contextlib
 import os
 from functools import partial
 from pathlib import Path
@@ -17,6 +18,7 @@ LocationArgument = Annotated[str, typer.Argument(metavar="BACKUP", help="A direc
 KeyFileOption = Annotated[
     list[Path] | None, typer.Option(help="A copy of backup.key or, given twice, two hosts' secrets/backup.share.")
 ]
+SnapshotOption = Annotated[int | None, typer.Option(min=1, help="As `backup` printed it. Default: the newest.")]
 EndpointOption = Annotated[str | None, typer.Option(help="Of an S3-compatible server that holds the backup.")]
 
 
@@ -61,7 +63,8 @@ def _run_backup(config_path: Path, location: str, endpoint_url: str | None, veri
     from gridtwin.backup.create import BackupRun
     from gridtwin.backup.key_directory import KeyDirectory
     from gridtwin.backup.verification import find_damage
-    from gridtwin.errors import InvalidInputError
+    from gridtwin.cluster.durability import record_backup_time
+    from gridtwin.errors import InvalidInputError, UnavailableError
     from gridtwin.model.times import format_time
     from gridtwin.runtime.authority import read_certificate
     from gridtwin.runtime.config_file import load_config, resolve_config_path
@@ -74,26 +77,29 @@ def _run_backup(config_path: Path, location: str, endpoint_url: str | None, veri
             f"{backup.location} lacks snapshot {previous_number}, which this command has written; mount it again, "
             "or restart the command to begin a new backup there"
         )
+    config = load_config(path)
     number, state, copied_bytes = run_operation(
-        load_config(path), lambda cluster: BackupRun(create_context(cluster), path, backup, _report_progress).run()
+        config, lambda cluster: BackupRun(create_context(cluster), path, backup, _report_progress).run()
     )
     typer.echo(
         f"Snapshot {number} has versions up to {state.version}, as of {format_time(state.as_of_us)}; "
         f"{copied_bytes / 2**20:.1f} MiB of the log were new"
     )
-    keys = KeyDirectory(read_certificate(SecretPaths.from_config(load_config(path)).ca_certificate))
+    keys = KeyDirectory(read_certificate(SecretPaths.from_config(config).ca_certificate))
     if not previous_number and os.path.exists(keys.key_path):
         typer.echo(f"Its secrets are encrypted with {keys.key_path}. Keep a copy of that file elsewhere.")
     if verify and (problems := list(find_damage(backup, number))):
         _report_progress("\n".join(problems))
         raise InvalidInputError(f"{backup.location} has {len(problems)} damaged objects; back up to a new location")
+    with contextlib.suppress(UnavailableError):  # The backup is complete without it.
+        run_operation(config, lambda cluster: record_backup_time(config, cluster.store, cluster.peers, state.as_of_us))
     return number
 
 
 def restore_backup(
     location: LocationArgument,
     directory: Annotated[Path, typer.Argument(help="The cluster's new directory, which must be empty or absent.")],
-    snapshot: Annotated[int | None, typer.Option(min=1, help="As `backup` printed it. Default: the newest.")] = None,
+    snapshot: SnapshotOption = None,
     host: Annotated[str | None, typer.Option(help="With several machines, the one on which this runs.")] = None,
     incarnation: Annotated[
         str | None, typer.Option(help="With --host, as the restore of the administrator's directory printed it.")
@@ -141,11 +147,12 @@ def recover_administrator_directory(
     directory: Annotated[Path, typer.Argument(help="The new directory, which must be empty or absent.")],
     key_file: KeyFileOption = None,
     endpoint_url: EndpointOption = None,
+    snapshot: SnapshotOption = None,
 ) -> None:
     """Recreate only the administrator's directory from a backup, for a cluster that is still running."""
     from gridtwin.backup.administrator_directory import recover_directory
 
-    recover_directory(_open_backup(location, endpoint_url), directory.absolute(), key_file or (), typer.echo)
+    recover_directory(_open_backup(location, endpoint_url), directory.absolute(), key_file or (), typer.echo, snapshot)
     typer.echo(f"Wrote {directory}. Compare its cluster.toml with a host's, and then run `gridtwin backup`.")
 
 

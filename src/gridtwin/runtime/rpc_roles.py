@@ -68,6 +68,7 @@ SENDER_ROLES: dict[str, tuple[Role, ...]] = {
     "GetEntryCounts": (),
     "GetLogStatus": _EVERY_NODE,
     "ListLostOverrides": (),
+    "RecordBackupTime": (),
     # Served by log nodes: blobs.
     "FindTaggedBlob": _DATA_NODES,
     "GetBlob": _EVERY_NODE,
