@@ -1,8 +1,13 @@
+import asyncio
+from types import SimpleNamespace
+
 import pytest
 
 from gridtwin.cluster.layout import Layout
 from gridtwin.cluster.placement import place_nodes
-from gridtwin.runtime.clock import ClusterClock, select_candidates
+from gridtwin.errors import UnavailableError
+from gridtwin.model.times import get_system_time_us
+from gridtwin.runtime.clock import ClusterClock, WallTime, select_candidates
 from gridtwin.runtime.config import ClusterConfig
 
 HOUR_US = 3_600_000_000
@@ -68,3 +73,23 @@ def test_majority_is_followed():
 def test_each_failure_domain_has_one_vote():
     nodes = place_nodes(Layout(), [f"host{index}@rack{index % 4}" for index in range(12)])
     assert sorted(node.domain for node in select_candidates(ClusterConfig(1, nodes))) == [f"rack{i}" for i in range(4)]
+
+
+async def test_any_running_node_of_a_domain_supplies_its_clock():
+    config = ClusterConfig(1, place_nodes(Layout(metadata="etcd"), [f"host{i}@site{i % 3}" for i in range(6)]))
+    lost_hosts = {node.host for node in select_candidates(config)[:2]}
+
+    def get_client(address):
+        async def call(*_):
+            if address.host in lost_hosts:
+                raise UnavailableError("the host is down")
+            return WallTime(get_system_time_us())
+
+        return SimpleNamespace(call=call)
+
+    clock = ClusterClock()
+    task = asyncio.create_task(clock.follow(config, SimpleNamespace(get=get_client)))
+    try:
+        await asyncio.wait_for(clock.synchronized.wait(), 20)
+    finally:
+        task.cancel()
