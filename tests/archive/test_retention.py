@@ -282,3 +282,21 @@ async def test_every_replica_pins_the_same_copy_of_a_hedged_blob(tmp_path):
         assert all(is_in_archive(tmp_path, data) for data in pinned.values())
         assert all(set(state.pinned_blobs) == pinned.keys() for state in states)
         check_blobs(cluster, pinned)
+
+
+async def test_the_first_replica_to_split_a_segment_may_lose_its_disk(tmp_path, monkeypatch):
+    monkeypatch.setattr(archiver, "MIN_RETENTION_STEP_S", 0.1)
+    async with create_cluster(tmp_path, retention_s=0.0) as cluster:
+        pinned = await archive_pinned_blobs(cluster)
+        lagging = [cluster.services[name].archiver for name in NAMES[:2]]
+        for item in lagging:
+            item._config = replace(item._config, retention_s=None)
+        cluster.retention_state = RetentionState(MAX_TIME_US, list(pinned))
+        await wait_until(lambda: all(is_split(cluster, "c0", blob) for blob in pinned))
+        await cluster.stop("c0")
+        cluster.wipe("c0")
+        await cluster.start("c0")
+        for item in lagging:
+            item._config = replace(item._config, retention_s=0.0)
+        await cluster.wait_until_replicated(*NAMES)
+        check_blobs(cluster, pinned)

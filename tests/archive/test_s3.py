@@ -139,3 +139,10 @@ def test_a_server_of_unknown_redundancy_replaces_no_local_copy(tmp_path, s3):
     config = LogConfig(archive="s3://readings/unknown", archive_endpoint_url=s3.url)
     with pytest.raises(UnavailableError, match="local copies are kept"):
         require_safe_archive(open_archive_objects(config), config, tmp_path)
+
+
+def test_a_server_from_the_environment_does_not_count_as_redundant(s3, tmp_path, monkeypatch):
+    monkeypatch.setenv("AWS_ENDPOINT_URL", s3.url)
+    config = LogConfig(archive="s3://readings/grid")
+    with pytest.raises(UnavailableError, match="local copies are kept"):
+        require_safe_archive(open_archive_objects(config), config, tmp_path)

@@ -170,6 +170,15 @@ async def test_a_mount_point_that_was_never_mounted_gets_nothing(tmp_path, subdi
         await check_payloads(cluster, written)
 
 
+def test_a_possible_mount_point_with_other_files_needs_the_marker(tmp_path):
+    for name in ("mount", "node"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "mount" / "README").touch()
+    config = LogConfig(archive=str(tmp_path / "mount" / "archive"), archive_is_redundant=True)
+    with pytest.raises(UnavailableError, match="may be unmounted"):
+        require_safe_archive(open_archive_objects(config), config, tmp_path / "node")
+
+
 def test_a_directory_below_a_bare_mount_point_of_fstab_is_refused(tmp_path, monkeypatch):
     (tmp_path / "my disk" / "other").mkdir(parents=True)
     (tmp_path / "fstab").write_text(f"# comment\n/dev/a / ext4\n/dev/b {tmp_path}/my\\040disk ext4 nofail 0 2\n")

@@ -21,15 +21,16 @@ def require_mounted_location(location: str) -> None:
 
 
 def require_mounted_archive(location: str, node_directory: Path) -> None:
-    """Also refuse what a bare mount point looks like: an empty directory on the root's or the node's file system."""
+    """Also refuse any possible mount point: a directory on the root's or the node's file system, beside the node's."""
     require_mounted_location(location)
     if (directory := _get_new_directory(location)) is None:
         return
     existing = next(path for path in (directory, *directory.parents) if path.exists())
     is_local = existing.stat().st_dev in (Path("/").stat().st_dev, node_directory.stat().st_dev)
-    if is_local and existing.is_dir() and not any(existing.iterdir()) and not _is_mounted(existing):
+    is_above_node = node_directory.resolve().is_relative_to(existing)
+    if is_local and existing.is_dir() and not is_above_node and not _is_mounted(existing):
         raise UnavailableError(
-            f"archive {location} may be unmounted, because {existing} is an empty directory on a local file system; "
+            f"archive {location} may be unmounted, because {existing} is on a local file system; "
             f"mount it, or create the empty file {directory / MARKER_KEY} to use it as it is"
         )
 
