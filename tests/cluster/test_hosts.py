@@ -3,22 +3,28 @@
 import asyncio
 import contextlib
 import shutil
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from gridtwin.cluster.control import fetch_statuses
+from gridtwin.cluster.credential_follower import CredentialFollower
 from gridtwin.cluster.host_plans import ReplicaGroup, plan_added_nodes, plan_remaining_nodes, require_successors
 from gridtwin.cluster.initialization import initialize_cluster
 from gridtwin.cluster.layout import Layout
 from gridtwin.cluster.placement import Host, allocate_ports, place_nodes
+from gridtwin.cluster.registry_exchange import GetRegistry
 from gridtwin.cluster.supervisor import Supervisor
-from gridtwin.errors import InvalidInputError
-from gridtwin.pipeline.membership import HomeAssignment
+from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.pipeline.membership import HomeAssignment, WorkerMonitor, get_heartbeat_interval_s
 from gridtwin.runtime.config import ClusterConfig, EstimationConfig
 from gridtwin.runtime.config_file import load_config, validate_config
+from gridtwin.runtime.rpc_roles import may_send
+from gridtwin.runtime.security import Security
 from tests.cluster.test_incarnations import fetch_version, require_command
 from tests.rollout.support import run_command, wait_until
+from tests.support.credentials import create_config
 
 
 def create_cluster(hosts):
@@ -52,6 +58,35 @@ def test_the_remaining_nodes_are_a_valid_cluster_also_while_two_members_share_a_
                 nodes=(*(n for n in config.nodes if n.role != lost.role), *(n for n in nodes if n.role == lost.role)),
             )
         )
+
+
+def test_the_suspicion_timeout_follows_the_heartbeat_interval_of_added_workers():
+    monitor = WorkerMonitor(["a"])
+    monitor.set_names([f"worker-{index}" for index in range(400)])
+    assert monitor.suspicion_timeout_s > 2 * get_heartbeat_interval_s(400)
+
+
+async def test_a_worker_that_finds_no_store_asks_the_nodes_for_their_list(tmp_path):
+    config, requests = create_config(tmp_path / "secrets", create_cluster(["a", "b", "c"])[0].nodes), []
+
+    async def refuse_request(request, *_):
+        requests.append(request)
+        raise UnavailableError("nothing answers")
+
+    node = config.get_node("worker-0")
+    context = SimpleNamespace(
+        config=config,
+        node=node,
+        data_directory=tmp_path,
+        security=Security.for_node(config, node),
+        metadata=SimpleNamespace(get=refuse_request),
+        peers=SimpleNamespace(get=lambda _: SimpleNamespace(call=refuse_request)),
+        server=SimpleNamespace(register=lambda *_: None),
+        add_status=lambda *_: None,
+    )
+    await CredentialFollower(context).poll()
+    assert any(isinstance(request, GetRegistry) for request in requests)
+    assert may_send("worker", "GetRegistry")
 
 
 def test_an_added_worker_has_no_home_areas_until_it_runs():
@@ -99,6 +134,23 @@ async def test_a_host_is_replaced_without_a_restart_of_another(small_system, tmp
         after = await get_statuses()
         assert sorted(after.keys() - before.keys()) == ["spare-0-r1", "worker-0-r1"]
         assert all(after[name].instance_id == before[name].instance_id for name in after.keys() & before.keys())
+        # The worker is older than the next sequencer.
+        await require_command(
+            "cluster", "add-host", path, "127.0.0.5", "--sequencers", 1, "--output", tmp_path / "newer"
+        )
+        await asyncio.to_thread(stack.enter_context(Supervisor(tmp_path / "newer", "127.0.0.5")).wait_until_ready)
+        supervisor = supervisors[load_config(path).get_node("sequencer-0").host]
+        supervisor.kill_node("sequencer-0", restart=False)
+        version = await fetch_version(path)
+
+        async def has_new_version():
+            return await fetch_version(path) > version + 1
+
+        await wait_until(has_new_version)
+        supervisor.start_node("sequencer-0")
+        # A host's directory has the first list of nodes.
+        status, output = await run_command("cluster", "targets", tmp_path / min(supervisors.keys() - {old_host}))
+        assert (status, "worker-0-r1" in output, '"worker-0"' in output) == (0, True, False), output
         version = await fetch_version(path)
         for supervisor in (item for host, item in supervisors.items() if host != old_host):
             for node in supervisor.nodes:

@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from gridtwin.cli.connections import run_operation
+from gridtwin.cli.connections import load_current_config, run_operation
 from gridtwin.cli.options import ConfigArgument
 
 
@@ -14,9 +14,8 @@ def create_snapshot(
 ) -> None:
     """Save the index of stored history and what-if answers, and the ended sessions, while the cluster runs."""
     from gridtwin.cluster.metadata_recovery import save_snapshot
-    from gridtwin.runtime.config_file import load_config
 
-    run_operation(load_config(config_path), lambda cluster: save_snapshot(cluster.store, output))
+    run_operation(load_current_config(config_path), lambda cluster: save_snapshot(cluster.store, output))
     typer.echo(f"Wrote {output}")
 
 
@@ -33,9 +32,8 @@ def restore_store(
     """Rebuild an empty metadata store from the running log nodes, so that publishing resumes."""
     from gridtwin.cli.registry_changes import create_editor
     from gridtwin.cluster.metadata_recovery import Snapshot, load_snapshot, restore_metadata
-    from gridtwin.runtime.config_file import load_config
 
-    config = load_config(config_path)
+    config = load_current_config(config_path)
     snapshot = Snapshot() if snapshot_path is None else load_snapshot(snapshot_path)
     # First, or a node with an empty disk could take the restored store's lack of a registry for a new cluster's.
     run_operation(config, lambda cluster: create_editor(cluster).write_store())

@@ -10,6 +10,7 @@ from gridtwin.backup.registry_copies import copy_to_backup, copy_to_key_director
 from gridtwin.cli.connections import Connections, create_context
 from gridtwin.cluster.control import fetch_statuses
 from gridtwin.cluster.credential_upgrade import require_node_certificates, upgrade_credentials
+from gridtwin.cluster.node_list import merge_nodes
 from gridtwin.cluster.pairing import wait_for_partner
 from gridtwin.cluster.registry_editor import RegistryEditor
 from gridtwin.runtime.authority import Authority
@@ -53,7 +54,7 @@ async def publish_registry(cluster: Connections, signed: SignedRegistry, exclude
     try:
         copy_to_key_directories(signed, cluster.security.credentials.ca_certificate, report_warning)
     finally:
-        nodes = [node for node in cluster.config.nodes if node.host != excluded_host]
+        nodes = [node for node in merge_nodes(cluster.config, signed.registry).nodes if node.host != excluded_host]
         names, _ = await asyncio.gather(
             create_editor(cluster).distribute_registry(nodes), asyncio.to_thread(copy_to_backup, signed, report_warning)
         )

@@ -91,7 +91,9 @@ class CredentialFollower:
                 await verifier.records.refresh_if_changed(self._store)
                 await verifier.records.save_changes(self._store)
         except UnavailableError:
-            await exchange.ask_nodes(verifier, context.peers, random.sample(self._sources, min(1, len(self._sources))))
+            # The node's list may name too few of the present etcd members, and the registry has the newest list.
+            sources = self._sources or exchange.select_sources(context.config)
+            await exchange.ask_nodes(verifier, context.peers, random.sample(sources, min(1, len(sources))))
         if verifier.signed is not None and not verifier.is_informed:
             await self.ask_peers()
             with contextlib.suppress(UnavailableError):

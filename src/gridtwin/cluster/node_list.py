@@ -4,14 +4,18 @@ The registry's list holds if its `nodes_revision` is higher than that of cluster
 """
 
 import asyncio
+import contextlib
 from typing import TypeVar
 
 import structlog
 from msgspec.structs import replace
 
-from gridtwin.runtime.config import ClusterConfig
+from gridtwin.cluster.registry_exchange import ask_nodes, select_sources
+from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.registry import Registry
+from gridtwin.runtime.rpc import RpcPool
+from gridtwin.runtime.security import Security
 
 REMOVAL_DELAY_S = 2.0
 """A removed node serves this much longer, until the others have stopped using it."""
@@ -31,6 +35,18 @@ def merge_nodes(config: ClusterConfig, registry: Registry) -> ClusterConfig:
     return copy_node_list(registry, config)
 
 
+async def fetch_current_config(config: ClusterConfig) -> ClusterConfig:
+    """For a command: return `config` with the newest list of nodes that its directory or a running node has."""
+    security = Security.from_config(config)
+    with contextlib.closing(RpcPool(security)) as peers:
+        asked: set[NodeConfig] = set()
+        while sources := set(select_sources(config := merge_nodes(config, security.credentials.registry))) - asked:
+            security.set_nodes(config)
+            await ask_nodes(security.credentials, peers, sources)
+            asked |= sources
+    return config
+
+
 def follow_node_list(context: NodeContext) -> asyncio.Event:
     """Keep `context.config` current. The result is set when the node is no longer listed."""
     verifier, is_removed = context.security.credentials, asyncio.Event()
@@ -39,10 +55,10 @@ def follow_node_list(context: NodeContext) -> asyncio.Event:
         if (config := merge_nodes(context.config, verifier.registry)) is context.config:
             return
         logger.info("node_list_adopted", revision=config.nodes_revision, node_count=len(config.nodes))
-        if config.find_node(context.node.name) is None:
+        if (node := config.find_node(context.node.name)) is None:
             is_removed.set()
             return
-        context.config = config
+        context.config, context.node = config, node
         for listener in context.node_listeners:
             listener(config)
 

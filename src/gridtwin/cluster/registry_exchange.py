@@ -7,7 +7,7 @@ from collections.abc import Iterable
 import msgspec
 import structlog
 
-from gridtwin.errors import InvalidInputError, UnavailableError
+from gridtwin.errors import InvalidInputError, PermissionDeniedError, UnavailableError
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.runtime.credential_verifier import CredentialVerifier
 from gridtwin.runtime.metadata_store import MetadataStore, Versioned
@@ -63,7 +63,7 @@ async def ask_nodes(verifier: CredentialVerifier, peers: RpcPool, nodes: Iterabl
     """Apply the newest registry of `nodes`, and return how many of them have answered and are informed."""
 
     async def ask_node(node: NodeConfig) -> bool:
-        with contextlib.suppress(UnavailableError):
+        with contextlib.suppress(UnavailableError, PermissionDeniedError):  # Release 0.5.0 answers only some roles.
             request = GetRegistry(verifier.registry.order, verifier.partner_order)
             reply = await peers.get(node.rpc_address).call(request, RegistryReply, REQUEST_TIMEOUT_S)
             _offer_registry(verifier, reply.data, node.name)

@@ -39,11 +39,10 @@ class _Worker:
 class WorkerMonitor:
     def __init__(self, names: Sequence[str]) -> None:
         self._workers: dict[str, _Worker] = {}
-        self.set_names(names)
-        self.max_timeout_s = SUSPICION_TIMEOUT_S + 4 * (get_heartbeat_interval_s(len(names)) - HEARTBEAT_INTERVAL_S)
-        self.suspicion_timeout_s = self.max_timeout_s
-        self._longest_silences_s = [self.max_timeout_s, self.max_timeout_s]
+        self.max_timeout_s = self.suspicion_timeout_s = 0.0
+        self._longest_silences_s: list[float] = []
         """Of the previous and the present period of SILENCE_MEMORY_S."""
+        self.set_names(names)
         self._period_end_s = 0.0
         self._suspicion_counts: Counter[str] = Counter()
         """How often each worker has been at an end of a lost message since the last commit."""
@@ -52,6 +51,10 @@ class WorkerMonitor:
         """A worker that is no longer among them is not selected, but can finish its attempts."""
         self._names = list(names)
         self._workers |= {name: _Worker() for name in names if name not in self._workers}
+        timeout_s = SUSPICION_TIMEOUT_S + 4 * (get_heartbeat_interval_s(len(names)) - HEARTBEAT_INTERVAL_S)
+        if timeout_s != self.max_timeout_s:
+            self.max_timeout_s = self.suspicion_timeout_s = timeout_s
+            self._longest_silences_s = [timeout_s, timeout_s]
 
     def are_listed(self, names: Collection[str]) -> bool:
         return set(names).issubset(self._names)

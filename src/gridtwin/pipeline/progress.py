@@ -22,11 +22,12 @@ def get_polling_interval_s(shard_count: int) -> float:
 async def poll_shards(
     client: FrameClient,
     list_shards: Callable[[], Collection[int]],
+    get_interval_s: Callable[[], float],
     create_request: Callable[[], ProgressRequest],
     handle_progress: Callable[[int, ShardProgress | None], None],
 ) -> None:
     """Run until cancelled. `handle_progress` gets None for a shard of which no replica has answered."""
-    interval_s, get_time_s = get_polling_interval_s(len(list_shards())), asyncio.get_running_loop().time
+    get_time_s = asyncio.get_running_loop().time
 
     async def poll_shard(shard: int) -> None:
         while True:
@@ -37,6 +38,6 @@ async def poll_shards(
                 progress = None
             handle_progress(shard, progress)
             factor = 1 if request.takes_steps and progress is not None else STANDBY_INTERVAL_FACTOR
-            await asyncio.sleep(polled_at_s + factor * interval_s - get_time_s())
+            await asyncio.sleep(polled_at_s + factor * get_interval_s() - get_time_s())
 
     await run_for_each_shard(list_shards, poll_shard)

@@ -87,7 +87,7 @@ class AttemptSchedule:
         self._min_lag_us = int(settings.as_of_lag_ms * 1000)
         self.lag_limit = LagLimit(self._min_lag_us)
         self.min_interval_s = settings.version_interval_ms / 1000
-        self._stall_timeout_s = STALL_TIMEOUT_S + polling_interval_s
+        self.polling_interval_s = polling_interval_s
         self._watermarks: dict[int, _Watermark] = {}
         self._progress: dict[int, ShardProgress] = {}
         self._step_times_us: set[int] = set()
@@ -157,7 +157,7 @@ class AttemptSchedule:
         reachable_us = complete_us + EARLY_START_US * bool(self._watermarks)
         late_shards = self._find_late_shards()
         for time_us, advanced_at_s in (item for shard, item in self._watermarks.items() if shard not in late_shards):
-            is_advancing = now_s - advanced_at_s <= self._stall_timeout_s
+            is_advancing = now_s - advanced_at_s <= STALL_TIMEOUT_S + self.polling_interval_s
             elapsed_us = int((now_s - advanced_at_s) * 1e6) * is_advancing
             complete_us, expected_us = min(complete_us, time_us), min(expected_us, time_us + elapsed_us)
             reachable_us = min(reachable_us, time_us + max(elapsed_us, MAX_LEAD_US * is_advancing))

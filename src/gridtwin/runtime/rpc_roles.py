@@ -18,7 +18,7 @@ SENDER_ROLES: dict[str, tuple[Role, ...]] = {
     # Served by every node.
     "GetCredentialRecords": ("log", "api"),
     "GetNodeStatus": _EVERY_NODE,
-    "GetRegistry": ("log", "api", "etcd"),
+    "GetRegistry": _EVERY_NODE,
     "GetWallTime": _EVERY_NODE,
     "OfferRegistry": (),
     "PrepareRestart": (),
