@@ -51,6 +51,13 @@ class ProbeSender:
             return is_acknowledged
 
 
+async def require_readings(path, sender):
+    async with OperatorClient(get_profile_path(path, "operator"), timeout_s=TIMEOUT_S) as client:
+        times_us = sender.acknowledged_times_us
+        stored = await client.read_readings(times_us[0], times_us[-1] + 1, sensor_id=sender.sensor_id)
+        assert stored["event_time_us"].tolist() == times_us
+
+
 async def test_a_node_with_a_map_from_before_a_move_loses_no_acknowledged_reading(small_system, tmp_path):
     estimation = EstimationConfig(version_interval_ms=200.0)
     path = initialize_cluster(tmp_path / "cluster", small_system, LAYOUT, estimation=estimation)
@@ -66,7 +73,10 @@ async def test_a_node_with_a_map_from_before_a_move_loses_no_acknowledged_readin
         await wait_until(lambda: sender.send_probe("log-0-0"))
         supervisor.kill_node("log-0-0", restart=False)
         image = shutil.copytree(directory, tmp_path / "image")
-        await start_nodes("log-0-0")
+        store_directory = directory.with_name("metadata-0")
+        supervisor.kill_node("metadata-0", restart=False)
+        images = {directory: image, store_directory: shutil.copytree(store_directory, tmp_path / "store-image")}
+        await start_nodes("log-0-0", "metadata-0")
         await require_command("shards", "move", path, "--areas", "0", "--to", "1")
         await wait_until(lambda: sender.send_probe("log-1-0"))
 
@@ -74,7 +84,7 @@ async def test_a_node_with_a_map_from_before_a_move_loses_no_acknowledged_readin
         for name in (*source_names, "log-0-0", "log-1-0"):
             supervisor.kill_node(name, restart=False)
         shutil.rmtree(directory)
-        image.rename(directory)
+        shutil.copytree(image, directory)
         await start_nodes("log-0-0", "log-1-0")
         # A node whose model is current needs only its peers.
         await wait_until(lambda: sender.send_probe("log-1-0"))
@@ -83,8 +93,17 @@ async def test_a_node_with_a_map_from_before_a_move_loses_no_acknowledged_readin
             await asyncio.sleep(0.1)
 
         await start_nodes(*source_names)
-        async with OperatorClient(get_profile_path(path, "operator"), timeout_s=TIMEOUT_S) as client:
+        await wait_until(lambda: sender.send_probe("log-0-0"))
+        await require_readings(path, sender)
+
+        # The metadata store is as old as the replica's disk, and then both are empty.
+        for restored_images in (images, {}):
+            for target in images:
+                supervisor.kill_node(target.name, restart=False)
+                shutil.rmtree(target)
+            for target, source in restored_images.items():
+                shutil.copytree(source, target)
+            await start_nodes("log-0-0", "metadata-0")
             await wait_until(lambda: sender.send_probe("log-0-0"))
-            times_us = sender.acknowledged_times_us
-            stored = await client.read_readings(times_us[0], times_us[-1] + 1, sensor_id=sender.sensor_id)
-            assert stored["event_time_us"].tolist() == times_us
+            await require_command("metadata", "restore", path)
+            await require_readings(path, sender)

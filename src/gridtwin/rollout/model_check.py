@@ -4,9 +4,11 @@ A move of areas waits until every member has saved its model, but a disk image c
 """
 
 import asyncio
+from collections.abc import Sequence
 
 from gridtwin.ingest.server import IngestServer
 from gridtwin.log.replica import Replica
+from gridtwin.runtime.config import NodeConfig
 from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.status import fetch_node_status
 
@@ -14,29 +16,31 @@ POLL_INTERVAL_S = 0.2
 
 
 async def confirm_model(context: NodeContext, replica: Replica, ingest: IngestServer) -> None:
-    """Let `ingest` store entries once the metadata store, or every peer, shows that it lacks no finished move.
+    """Let `ingest` store entries once its model is known to lack no finished move.
 
     The replica needs the same nodes to confirm its epoch, so a current model delays no write for long.
     """
-    models = context.models
     while True:
         model_hash = ingest.models.active.catalog.system.content_hash
-        if model_hash == models.system.content_hash and (
-            models.has_followed_store or await _is_newest_in_shard(context, replica, model_hash, models.active_since_us)
-        ):
+        # Without a confirmed epoch, the members may be those of an image, and have been replaced before the move.
+        if replica.core.is_epoch_confirmed and await is_model_newest(context, replica.get_members(), model_hash):
             ingest.is_model_confirmed = True
             return
         await asyncio.sleep(POLL_INTERVAL_S)
 
 
-async def _is_newest_in_shard(context: NodeContext, replica: Replica, model_hash: str, since_us: int) -> bool:
-    """Return whether every peer has `model_hash`, or a model that was activated before `since_us`."""
-    if not replica.core.is_epoch_confirmed:  # The image's members may have been replaced before the move.
+async def is_model_newest(context: NodeContext, members: Sequence[NodeConfig], model_hash: str) -> bool:
+    """Whether no peer has a later model, and two sources confirm `model_hash`: both peers, or one and the store.
+
+    The metadata store alone proves nothing, because it can be lost or old together with this node's disk.
+    """
+    models, since_us = context.models, context.models.active_since_us
+    if model_hash != models.system.content_hash:
         return False
-    peers = [member for member in replica.get_members() if member.name != context.node.name]
+    peers = [member for member in members if member.name != context.node.name]
     statuses = await asyncio.gather(*(fetch_node_status(peer, context.peers) for peer in peers))
-    details = [status.process.details if status.process else {} for status in statuses]
-    # A node of release 0.4.0 reports only the hash.
-    return all(
-        item.get("model_hash") == model_hash or item.get("model_since_us", since_us) < since_us for item in details
-    )
+    reports = [item.process.details for item in statuses if item.process and "model_hash" in item.process.details]
+    if any(item["model_hash"] != model_hash and item.get("model_since_us", since_us) >= since_us for item in reports):
+        await models.is_model_current(model_hash)  # If the store is outdated, the follower then asks the API nodes.
+        return False
+    return len(reports) == len(peers) or (bool(reports) and await models.is_model_current(model_hash))
