@@ -71,7 +71,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} shares its failure domain with another member; that domain's loss can lose data."
+          summary: "{{ $labels.instance }} shares its failure domain with another member; the loss of either domain stops its group."
 
       - alert: GridtwinShardCannotAcknowledge
         expr: >-

@@ -8,7 +8,7 @@ import math
 
 from gridtwin.log.formatting import may_join_shard
 from gridtwin.log.identity import Identity
-from tests.log.simulation import INITIAL_MEMBERSHIP, Disk, Simulation, copy_disk
+from tests.log.simulation import Disk, Simulation, copy_disk
 
 RULES = ("node_authentication", "directory_stamp", "fence", "join")
 INITIAL_NAMES, SPARE_NAMES = "ABC", "DEF"
@@ -77,7 +77,7 @@ class IncarnationSimulation(Simulation):
         keys = self.nodes[INITIAL_NAMES[0]].disk.list_keys()
         self.legitimate_keys[self.incarnation] = keys
         self.acknowledged, self.published = dict.fromkeys(sorted(keys), 0.0), set()
-        self.membership, self.records, self.head_counts = INITIAL_MEMBERSHIP, {}, {}
+        self.membership, self.records, self.head_counts = self.initial_membership, {}, {}
         self.set_store_available(False)
         self.schedule(self.random.uniform(0, 5), self.set_store_available, True)
         self.event_counts["restore"] += 1
@@ -119,7 +119,7 @@ class IncarnationSimulation(Simulation):
             super()._coordinate(node)
 
     def _donate_entries(self, node):
-        is_member = node.name in (node.disk.identity.membership or INITIAL_MEMBERSHIP).names
+        is_member = node.name in (node.disk.identity.membership or self.initial_membership).names
         if not is_member and self._are_connected(node.name, self.incarnation):
             super()._donate_entries(node)
 
@@ -143,7 +143,7 @@ class IncarnationSimulation(Simulation):
             if other.process and self._are_connected(other.name, self.configured[node.name])
         ]
         has_store = self.is_metadata_available and self._are_connected(node.name, self.incarnation)
-        memberships = [other.disk.identity.membership or INITIAL_MEMBERSHIP for other in others]
+        memberships = [other.disk.identity.membership or self.initial_membership for other in others]
         newest = max(memberships + [self.membership] * has_store, key=lambda item: item.epoch)
         self._adopt_membership(node, newest)
         served_shards = {other.name: other.process.core and 0 for other in others}

@@ -18,7 +18,13 @@ from gridtwin.log.entries import StreamKind, get_stream_kind
 from gridtwin.log.identity import Identity, propose_token
 from gridtwin.log.membership import Membership, NodeRecord
 from gridtwin.log.messages import LogEntries
-from gridtwin.log.reconfiguration import can_add_member, find_removable_member, rank_spares, should_drain
+from gridtwin.log.reconfiguration import (
+    DrainSchedule,
+    can_add_member,
+    find_removable_member,
+    is_failed_spare,
+    rank_spares,
+)
 from gridtwin.log.state import (
     AcknowledgeEntries,
     ProtocolLimits,
@@ -28,6 +34,7 @@ from gridtwin.log.state import (
     WriteEntry,
 )
 from gridtwin.runtime.config import NodeConfig
+from gridtwin.runtime.spares import FAILED_SPARE_TIMEOUT_COUNT
 
 PAYLOAD_BYTES = 8
 LIMITS = ProtocolLimits(
@@ -35,6 +42,7 @@ LIMITS = ProtocolLimits(
     silent_heartbeat_interval_s=0.9,
     contact_timeout_s=4.0,
     replacement_timeout_s=7.0,
+    drain_timeout_s=12.0,
     window_bytes=3 * PAYLOAD_BYTES,
     fetch_delay_s=0.5,
     fetch_timeout_s=2.5,
@@ -44,7 +52,6 @@ LIMITS = ProtocolLimits(
 )
 DISK_FAULTS = ("empty_disk", "old_disk", "truncation", "flipped_record", "flipped_catalog", "flipped_identity")
 NODES = {name: NodeConfig(name, "log", 0, shard=0 if name in "ABC" else None) for name in "ABCDEF"}
-INITIAL_MEMBERSHIP = Membership(0, 0, tuple(NODES[name] for name in "ABC"))
 
 
 @dataclass
@@ -67,6 +74,7 @@ def copy_disk(disk):
 @dataclass
 class Process:
     core: ReplicationCore | None = None
+    drain: DrainSchedule | None = None
     unsynced: dict = field(default_factory=dict)
     is_registered: bool = False
     checked_complete_s: dict = field(default_factory=dict)
@@ -84,12 +92,14 @@ class Node:
 
 
 class Simulation:
+    node_configs = NODES
+
     def __init__(self, seed, core_type=ReplicationCore, spare_count=2):
         self.random = random.Random(seed)
         self.core_type = core_type
         self.now_s = 0.0
         self.nodes = {name: Node(name, Disk(Identity(name))) for name in list(NODES)[: 3 + spare_count]}
-        self.membership = INITIAL_MEMBERSHIP
+        self.membership = self.initial_membership = Membership(0, 0, tuple(self.node_configs[name] for name in "ABC"))
         self.records = {}
         self.is_metadata_available = True
         self.blocked_links = set()
@@ -202,13 +212,14 @@ class Simulation:
         return self.now_s < until_s
 
     def _open_replica(self, node):
-        membership = node.disk.identity.membership or INITIAL_MEMBERSHIP
+        membership = node.disk.identity.membership or self.initial_membership
         if node.name in membership.names:
             counts = {
                 stream_id: (len(entries), node.disk.committed_counts.get(stream_id, 0))
                 for stream_id, entries in node.disk.streams.items()
             }
             node.process.core = self.core_type(node.name, membership, counts, LIMITS, self.random, self.now_s)
+            node.process.drain = DrainSchedule(node.process.core)
             for stream_id, index in node.disk.salvaged:
                 node.process.core.salvageable_indexes.setdefault(stream_id, set()).add(index)
             self._execute_actions(node)
@@ -233,6 +244,7 @@ class Simulation:
         if self.is_metadata_available and self.random.random() < 0.5:
             self._coordinate(node)
         if (core := node.process.core) is not None:
+            core.is_draining = node.process.drain.should_drain(self.now_s)
             core.handle_tick(self.now_s)
             self._salvage_entries(node)
             self._execute_actions(node)
@@ -272,7 +284,9 @@ class Simulation:
             disk.identity = propose_token(disk.identity, self.records.get(name), token)
             if self.random.random() < 0.1:
                 return  # The compare-and-swap timed out without effect.
-            self.records[name] = replace(self.records.get(name) or NodeRecord(NODES[name], 0, 0), disk_token=token)
+            self.records[name] = replace(
+                self.records.get(name) or NodeRecord(self.node_configs[name], 0, 0), disk_token=token
+            )
             node.process.is_registered = True
         self._adopt_membership(node, self.membership)
         if (core := node.process.core) is None:
@@ -284,17 +298,36 @@ class Simulation:
             core.require_entries(self.head_counts)
             core.has_published_entries = True
         disk.committed_counts = {stream_id: stream.visible_count for stream_id, stream in core.streams.items()}
-        removable_name = find_removable_member(core, self.now_s)
-        spares = [
-            record.node
-            for record in rank_spares(self.records.values(), core.membership, removable_name)
-            if self.nodes[record.node.name].process is not None
-        ]
-        core.is_draining = bool(spares) and should_drain(core, self.records[name].is_drain_requested, self.now_s)
-        if spares and removable_name is not None:
-            self.schedule(self.random.random(), self._store_membership, core.membership.remove_member(removable_name))
-        elif spares and can_add_member(core, self.now_s):
+        self._update_drain(node)
+        if (removed_name := find_removable_member(core, self.now_s)) is not None:
+            if self.find_spares(node, removed_name, removed_name not in core.get_suspects(self.now_s)):
+                avoided_s = FAILED_SPARE_TIMEOUT_COUNT * LIMITS.replacement_timeout_s
+                until_us = round((self.now_s + avoided_s) * 1e6) if is_failed_spare(core, removed_name) else None
+                changed = core.membership.remove_member(removed_name, until_us)
+                self.schedule(self.random.random(), self._store_membership, changed)
+        elif can_add_member(core, self.now_s) and (spares := self.find_spares(node, None, False)):
             self.schedule(self.random.random(), self._store_membership, core.membership.add_member(spares[0]))
+
+    def _update_drain(self, node):
+        drain = node.process.drain
+        if not self.is_leaving(node):
+            drain.cancel()
+        elif drain.find_start_obstacle(self.now_s) is None and self.find_spares(node, node.name, True):
+            self.append(node.name, StreamKind.CHECKPOINT)
+            drain.start_attempt(self.now_s)
+            self.event_counts["drain_attempt"] += 1
+
+    def is_leaving(self, node):
+        return self.records[node.name].is_drain_requested
+
+    def can_join(self, spare_name, peer_names):
+        return self.nodes[spare_name].process is not None
+
+    def find_spares(self, node, replaced_name, is_planned):
+        membership, now_us = node.process.core.membership, round(self.now_s * 1e6)
+        records = rank_spares(self.records.values(), membership, replaced_name, is_planned=is_planned, now_us=now_us)
+        peer_names = set(membership.names) - {replaced_name}
+        return [record.node for record in records if self.can_join(record.node.name, peer_names)]
 
     def _store_membership(self, membership):
         if membership.epoch == self.membership.epoch + 1:
@@ -302,7 +335,7 @@ class Simulation:
             self.event_counts["epoch"] += 1
 
     def _adopt_membership(self, node, membership):
-        if membership.epoch <= (node.disk.identity.membership or INITIAL_MEMBERSHIP).epoch:
+        if membership.epoch <= (node.disk.identity.membership or self.initial_membership).epoch:
             return
         node.disk.identity = replace(node.disk.identity, membership=membership)
         if node.process.core is None:

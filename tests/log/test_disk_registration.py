@@ -20,7 +20,11 @@ class RegisteringNode:
 
     def restart(self):
         context = SimpleNamespace(
-            node=NODE, config=ClusterConfig(1, (NODE,)), metadata=self.store, add_status=lambda *_: None
+            node=NODE,
+            config=ClusterConfig(1, (NODE,)),
+            data_directory=self._directory,
+            metadata=self.store,
+            add_status=lambda *_: None,
         )
         self._coordinator = Coordinator(context, IdentityFile(self._directory / "identity", NODE.name))
 

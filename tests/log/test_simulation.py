@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 
 from gridtwin.log.core import ReplicationCore
+from tests.log import reconfiguration_simulation as reconfiguration
 from tests.log.simulation import DISK_FAULTS, LIMITS, Simulation, copy_disk, run_schedule
 
 SCHEDULES_PER_CASE = 500
@@ -22,6 +23,32 @@ def test_random_schedules_keep_every_invariant_and_converge(first_seed):
         assert event_counts[event] > 20
     for event in ("donation", "salvage"):
         assert event_counts[event] > 0
+
+
+def test_reconfigurations_keep_two_domains_and_the_ability_to_commit():
+    event_counts = sum((reconfiguration.run_schedule(seed).event_counts for seed in range(40)), Counter())
+    for event in ("epoch", "drain_attempt", "move_back", "failed_join", *reconfiguration.FAULTS):
+        assert event_counts[event] > 10
+
+
+class CommitsInOneDomain(ReplicationCore):
+    def _count_quorum_entries(self, stream):
+        return sorted((0, stream.durable_count, *stream.peer_counts.values()))[-2]
+
+
+class HidesItsHungDisk(ReplicationCore):
+    def handle_tick(self, now_s):
+        super().handle_tick(now_s)
+        self.is_stalled = False
+
+    def is_caught_up(self, now_s):
+        return True
+
+
+@pytest.mark.parametrize("core_type", [CommitsInOneDomain, HidesItsHungDisk])
+def test_the_simulation_of_reconfigurations_finds_a_planted_bug(core_type):
+    with pytest.raises(AssertionError, match="seed="):
+        all(reconfiguration.run_schedule(seed, core_type) for seed in range(200))
 
 
 def test_a_seed_repeats_its_schedule():

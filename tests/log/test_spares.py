@@ -9,6 +9,7 @@ from gridtwin.log.reconfiguration import rank_spares
 from gridtwin.log.segment import RECORD_VERSION
 from gridtwin.log.status import GetLogStatus
 from gridtwin.runtime.config import NodeConfig
+from gridtwin.runtime.spares import find_movable_member
 from tests.log.harness import TIMEOUT_S, LogCluster, wait_until
 from tests.log.test_recovery import append_until, has_members
 
@@ -43,6 +44,12 @@ def test_spare_shares_no_machine_with_a_survivor_and_a_domain_only_as_the_last_r
     domains = [{node.domain for node in (*members[:2], record.node)} for record in planned]
     assert planned
     assert min(map(len, domains)) >= len({node.domain for node in members})
+
+
+def test_members_that_a_repair_has_left_in_one_domain_move_back():
+    members = [create_node(host, f"{host}@r1") for host in "abc"]
+    assert find_movable_member([create_node("d", "d@r2")], members) == members[2]
+    assert find_movable_member([create_node("d", "d@r2")], [create_node(name, "a") for name in "abc"]) is None
 
 
 async def test_a_lost_site_is_replaced_within_the_others_and_gets_its_replica_back(tmp_path):

@@ -8,15 +8,16 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from gridtwin.cluster.host_plans import ReplicaGroup, plan_added_nodes
 from gridtwin.cluster.initialization import initialize_cluster
 from gridtwin.cluster.layout import Layout
-from gridtwin.cluster.placement import allocate_ports
+from gridtwin.cluster.placement import Host, allocate_ports
 from gridtwin.cluster.supervisor import Supervisor
 from gridtwin.errors import UnavailableError
 from gridtwin.metadata.etcd import EtcdStore
 from gridtwin.metadata.etcd_joining import EtcdMemberState, plan_new_store
 from gridtwin.metadata.etcd_reconfiguration import DRAIN_PREFIX, Change, fetch_members, plan_change
-from gridtwin.metadata.factory import restrict_to_incarnation
+from gridtwin.metadata.factory import list_etcd_addresses, restrict_to_incarnation
 from gridtwin.runtime.config import ClusterConfig, LogConfig, NodeConfig
 from gridtwin.runtime.config_file import load_config
 from gridtwin.runtime.security import Security
@@ -35,7 +36,10 @@ A, B, C, A2, B2 = (NodeConfig(name, "etcd", 1, name, failure_domain=name[0]) for
         ([A, B, C], [], {"c": 600}, [], None),
         ([A, B, C], [replace(A2, host="a")], {"c": 60}, [], None),
         ([A, B], [A2, C], {}, [], Change(C, True)),
-        ([A, B], [A2], {"b": 60}, [], None),
+        ([A, B], [A2], {"b": 60}, [], Change(A2, True)),
+        ([A, B, C], [A2], {"b": 0, "c": 60}, [], None),
+        ([A, A2, B], [replace(A, name="a3", host="a3")], {"b": 60}, [], None),
+        ([A, A2], [replace(A, name="a3", host="a3")], {}, [], None),
         ([A, B, C], [A2], {}, ["a"], Change(A, False)),
         ([A, B, C], [A2], {}, ["c"], None),
         ([A, B, C], [A2], {"b": 0}, ["a"], None),
@@ -45,6 +49,13 @@ A, B, C, A2, B2 = (NodeConfig(name, "etcd", 1, name, failure_domain=name[0]) for
 )
 def test_the_next_change(members, spares, absence_s, leaving_names, expected):
     assert plan_change(members, spares, 3, absence_s, 60, leaving_names) == expected
+
+
+def test_a_store_with_one_member_waits_for_no_spare():
+    config = ClusterConfig(1, (A, replace(B, is_spare=True)))
+    assert list_etcd_addresses(config) == [A.public_address]
+    nodes = plan_added_nodes(config, [ReplicaGroup(None, [A], [])], Host("d"), 7400, {"worker": 1})
+    assert [node.role for node in nodes] == ["worker"]
 
 
 def test_no_store_begins_while_spares_could_be_the_quorum_of_another():

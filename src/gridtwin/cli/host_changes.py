@@ -18,6 +18,7 @@ from gridtwin.cluster.placement import Host, place_added_shards
 from gridtwin.cluster.replica_groups import ReplicaGroups
 from gridtwin.errors import InvalidInputError, NotFoundError, UnavailableError
 from gridtwin.files import read_toml
+from gridtwin.log.administration import describe_drain_delay
 from gridtwin.runtime.certificates import certify_nodes, find_serials_of_host
 from gridtwin.runtime.config import ClusterConfig, NodeConfig, Role, normalize_domain
 from gridtwin.runtime.config_file import resolve_config_path, save_config, validate_config
@@ -100,7 +101,10 @@ class HostChange:
             try:
                 await asyncio.wait_for(source.drain_host(host, print_progress), timeout_s)
             except TimeoutError:
-                raise UnavailableError(f"{host=} is not drained after {timeout_s=:g}; repeat the command") from None
+                cause = await describe_drain_delay((node for node in nodes if node.role == "log"), self._cluster.peers)
+                raise UnavailableError(
+                    f"{host=} is not drained after {timeout_s=:g}{cause}; repeat the command"
+                ) from None
             await self._publish_nodes(
                 plan_remaining_nodes(config, await source.fetch_groups(running_names), host), host
             )

@@ -11,9 +11,16 @@ from gridtwin.cluster.confirmation import carry_over_registry
 from gridtwin.cluster.durability import describe_shared_devices, find_shared_mount_point
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.files import read_toml, sync_directory, write_file_atomically
-from gridtwin.log.formatting import fetch_log_statuses, format_directory, format_shard
+from gridtwin.log.formatting import (
+    fetch_log_statuses,
+    format_directory,
+    format_shard,
+    is_added_shard,
+    list_empty_members,
+)
+from gridtwin.log.head.checked_store import is_store_known_outdated
 from gridtwin.log.head.witness import fetch_head
-from gridtwin.log.membership import get_initial_membership
+from gridtwin.log.membership import fetch_membership, get_initial_membership
 from gridtwin.runtime.authority import Authority
 from gridtwin.runtime.config import ClusterConfig
 from gridtwin.runtime.config_file import load_config, save_config
@@ -92,9 +99,11 @@ async def reset_cluster(config_path: Path) -> None:
 async def bootstrap_cluster(
     config_path: Path, metadata: MetadataStore, peers: RpcPool, timeout_s: float, report: Callable[[str], None]
 ) -> None:
-    """Wait for the log nodes and the metadata store, and format every shard. It can be repeated if it fails."""
+    """Wait for the log nodes and the metadata store, and format every new shard. It can be repeated if it fails."""
     config, permit_path = load_config(config_path), config_path.with_name(PERMIT_NAME)
     if not permit_path.exists():
+        if await format_added_shards(config, metadata, peers):
+            return
         raise InvalidInputError(
             f"{permit_path} is absent: the cluster has been formatted before, or this is not the administrator's "
             "directory. If its data is lost, restore a backup, or begin an empty history with `gridtwin cluster reset`"
@@ -115,6 +124,24 @@ async def bootstrap_cluster(
     )
     permit_path.unlink()
     sync_directory(permit_path.parent)
+
+
+async def format_added_shards(config: ClusterConfig, metadata: MetadataStore, peers: RpcPool) -> list[int]:
+    """Return the shards that it has formatted: those with only empty members, of which the store has no trace.
+
+    After a start of all nodes, nothing else can tell an added result shard from one that is lost beside an old store.
+    """
+    shards = []
+    for shard in range(config.initial_shard_count, config.total_shard_count):
+        membership = get_initial_membership(config, shard)
+        if (
+            await list_empty_members(membership, peers) == membership.names
+            and await is_added_shard(metadata, config, (await fetch_membership(metadata, config, shard))[0])
+            and not await is_store_known_outdated(metadata)
+        ):
+            await format_shard(membership.members, shard, peers)
+            shards.append(shard)
+    return shards
 
 
 async def _find_empty_shards(config: ClusterConfig, metadata: MetadataStore, peers: RpcPool) -> set[int]:

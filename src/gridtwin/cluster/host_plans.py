@@ -67,7 +67,8 @@ def plan_added_nodes(
             spare = create_node(f"spare-{group.shard}", "log", spare_for=group.shard)
             has_model = any(node.host == model_host for node in group.members)
             has_model |= any(group.shard in (node.shard, node.spare_for) for node in models)
-        if has_model or group.gains_from(spare):
+        is_replaceable = group.shard is not None or len(group.members) > 1
+        if is_replaceable and (has_model or group.gains_from(spare)):
             nodes.append(spare)
     total_counts = Counter(node.role for node in models) + Counter(counts)
     for role in STATELESS_ROLES:

@@ -3,7 +3,8 @@
 Rules (docs/log.md gives the reasons):
 
 1. A stream has one writer, ever. A replica stores a prefix of each stream and never truncates it.
-2. An entry is committed once two members have reported it synced, and visible where it is committed and synced.
+2. An entry is committed once two members have reported it synced, and visible where it is committed and synced. The two
+   must be in different failure domains, unless the shard has only one.
 3. A peer's reports count only while it is a member and until another incarnation of it is accepted.
 4. A replica is in good standing if every acknowledged entry that it lacks is on both other members. It is so once every
    member has found its own entries on two members after seeing it restart. Nothing weaker suffices, because a disk can
@@ -76,6 +77,7 @@ class ReplicationCore:
         self.is_epoch_confirmed = False
         """The caller sets this too, after it has read the membership from the metadata store and applied it."""
         self.is_draining = False
+        self.is_stalled = False
         self.disk_state = DiskState.NORMAL
         self._random = random_source
         self._incarnation = random_source.randrange(1, 2**63)
@@ -86,7 +88,12 @@ class ReplicationCore:
         self._own_streams: dict[StreamKind, OwnStream] = {}
         self._rotation_intervals_s = dict.fromkeys(StreamKind, limits.min_rotation_interval_s)
         self._queued_bytes = dict.fromkeys(StreamKind, 0)
+        self._unsynced_since_s: dict[StreamKind, float] = {}
+        """For each kind, since when its writes have been waiting or failing without any sync."""
         self._write_retry_s = -math.inf
+        self._quorums: list[tuple[str, str]] = []
+        self._partner_names: set[str] = set()
+        """The peers that form a quorum with this replica."""
         self._catch_up = CatchUpPlanner(name, limits)
         self._actions: list[Action] = []
         for stream_id, (durable_count, committed_count) in stored_counts.items():
@@ -108,6 +115,12 @@ class ReplicationCore:
             and now_s >= self._write_retry_s
         )
 
+    def is_working(self, now_s: float) -> bool:
+        return self.is_storing(now_s) and not self.is_stalled
+
+    def is_caught_up(self, now_s: float) -> bool:
+        return now_s - self.history_completeness.complete_s < self.limits.caught_up_age_s
+
     def is_drained(self) -> bool:
         """Whether this replica has stopped storing and every peer has all of its entries."""
         return self.is_draining and all(
@@ -118,7 +131,7 @@ class ReplicationCore:
 
     def get_suspects(self, now_s: float) -> list[str]:
         timeout_s = self.limits.replacement_timeout_s
-        return [name for name, peer in self.peers.items() if peer.get_silence_s(now_s) > timeout_s]
+        return [name for name, peer in self.peers.items() if now_s - max(peer.working_s, peer.joined_s) > timeout_s]
 
     def get_current_statuses(self, now_s: float) -> list[LogStatus]:
         """Return the newest status of each peer that is in contact and in the same epoch."""
@@ -155,11 +168,13 @@ class ReplicationCore:
             raise UnavailableError(f"log node {self.name} has disk_state={self.disk_state.name}", DISK_RETRY_DELAY_S)
         if not self.is_storing(now_s):
             raise UnavailableError(f"log node {self.name} is starting, draining or recovering from a failed write")
-        peer_states = [status.disk_state for status in self.get_storing_statuses(now_s)]
-        if not peer_states:
-            raise UnavailableError(f"log node {self.name} reaches no other replica that stores entries")
+        statuses = self.get_storing_statuses(now_s)
+        partner_states = [status.disk_state for status in statuses if status.sender in self._partner_names]
+        if not partner_states:
+            condition = " in another failure domain" if statuses else ""
+            raise UnavailableError(f"log node {self.name} reaches no other replica that stores entries{condition}")
         # Replay must not use any replica's reserve; the other kinds need only a quorum.
-        peer_state = max(peer_states) if kind == StreamKind.REPLAY else min(peer_states)
+        peer_state = max(item.disk_state for item in statuses) if kind == StreamKind.REPLAY else min(partner_states)
         if peer_state >= refusal_state:
             raise UnavailableError(f"a peer of {self.name} has disk_state={peer_state.name}", DISK_RETRY_DELAY_S)
         self._rotate_stream(kind, now_s)
@@ -200,7 +215,8 @@ class ReplicationCore:
 
     def set_membership(self, membership: Membership, now_s: float) -> None:
         """Apply `membership`, which is already durable and includes this replica."""
-        self.membership = membership
+        self.membership, self._quorums = membership, membership.list_quorums()
+        self._partner_names = {name for pair in self._quorums if self.name in pair for name in pair} - {self.name}
         for name in list(self.peers):
             if name not in membership.names:
                 self._forget_reports(self.peers.pop(name))
@@ -228,6 +244,7 @@ class ReplicationCore:
         stream.durable_count = durable_count
         stream.queued_bytes -= payload_bytes
         self._queued_bytes[stream.kind] -= payload_bytes
+        self._unsynced_since_s.pop(stream.kind, None)
         self._mark_changed(stream)
         self._update_stream(stream)
         # Only live entries need to become visible on the peers before the next heartbeat.
@@ -241,6 +258,7 @@ class ReplicationCore:
         stream.received_count = stream.durable_count
         self._queued_bytes[stream.kind] -= stream.queued_bytes
         stream.queued_bytes = 0
+        self._unsynced_since_s[stream.kind] = -math.inf
         self._write_retry_s = now_s + self.limits.write_retry_delay_s
         if self._is_own_stream(stream):
             # The dropped entries may exist on a peer, so their indexes must never be assigned again.
@@ -273,6 +291,10 @@ class ReplicationCore:
     def handle_tick(self, now_s: float) -> float:
         """Return the delay until the next tick."""
         limits = self.limits
+        for kind, queued_bytes in self._queued_bytes.items():
+            if queued_bytes:
+                self._unsynced_since_s.setdefault(kind, now_s)
+        self.is_stalled = now_s - min(self._unsynced_since_s.values(), default=now_s) > limits.contact_timeout_s
         for peer in self.peers.values():
             is_silent = peer.get_silence_s(now_s) > limits.contact_timeout_s
             interval_s = limits.silent_heartbeat_interval_s if is_silent else limits.heartbeat_interval_s
@@ -340,14 +362,17 @@ class ReplicationCore:
     def _update_stream(self, stream: StreamState, reported_committed_count: int = 0) -> None:
         stream_id = stream.stream_id
         *_, two_disk_count, highest_count = sorted((0, stream.durable_count, *stream.peer_counts.values()))
-        committed_count = max(two_disk_count, reported_committed_count)
+        has_shared_domain = len(self._quorums) < math.comb(len(self.peers) + 1, 2)
+        quorum_count = self._count_quorum_entries(stream) if has_shared_domain else two_disk_count
+        committed_count = max(quorum_count, reported_committed_count)
         if committed_count > stream.committed_count:
             stream.committed_count = committed_count
             self._mark_changed(stream)
             if stream.is_written_here:
                 self._actions.append(AcknowledgeEntries(stream_id, committed_count))
-            if stream.is_written_here and stream.kind == StreamKind.LIVE and committed_count > stream.durable_count:
-                # The peers acknowledge only to the writer, so they would otherwise wait for its slower disk.
+            is_awaited = committed_count > stream.durable_count or has_shared_domain
+            if stream.is_written_here and stream.kind == StreamKind.LIVE and is_awaited:
+                # The peers acknowledge only to the writer, so they would otherwise wait for its disk or a heartbeat.
                 for peer in self.peers.values():
                     peer.is_status_due = True
         visible_count = min(stream.durable_count, stream.committed_count)
@@ -363,6 +388,10 @@ class ReplicationCore:
         else:
             stream.fetch_time_s = None
             self.unsettled_streams.pop(stream_id, None)
+
+    def _count_quorum_entries(self, stream: StreamState) -> int:
+        counts = stream.peer_counts | {self.name: stream.durable_count}
+        return max((min(counts.get(first, 0), counts.get(second, 0)) for first, second in self._quorums), default=0)
 
     def _forget_reports(self, peer: PeerState) -> None:
         for stream in self.streams.values():
@@ -380,12 +409,12 @@ class ReplicationCore:
         own, limits = self._own_streams.get(kind), self.limits
         if own is None or all(own.state.peer_counts.get(name, 0) >= own.window_start_index for name in self.peers):
             return
-        counts = [own.state.peer_counts.get(status.sender, 0) for status in self.get_storing_statuses(now_s)]
-        if not counts or min(counts) >= own.window_start_index:
+        counts = {item.sender: own.state.peer_counts.get(item.sender, 0) for item in self.get_storing_statuses(now_s)}
+        if not counts or min(counts.values()) >= own.window_start_index:
             return
         # Back off, or a peer that is always too slow would cause a new stream every second.
         interval_s, age_s = self._rotation_intervals_s[kind], now_s - own.opened_s
-        is_faster_peer_lost = max(counts) < own.state.committed_count
+        is_faster_peer_lost = max(counts.get(name, 0) for name in self._partner_names) < own.state.committed_count
         if age_s >= interval_s or is_faster_peer_lost:
             del self._own_streams[kind]
             longer_interval_s = min(2 * interval_s, limits.max_rotation_interval_s)
@@ -418,6 +447,9 @@ class ReplicationCore:
             record_version=RECORD_VERSION,
             has_damaged_segments=self.has_damaged_segments,
             replay_bytes_per_s=self.replay_bytes_per_s,
+            is_stalled=self.is_stalled,
+            is_caught_up=self.is_caught_up(now_s),
+            working_peers=[item.sender for item in self.get_storing_statuses(now_s) if not item.is_stalled],
         )
         peer.sent_s, peer.is_status_due = now_s, False
         self._actions.append(SendMessage(peer.name, status))
@@ -449,6 +481,9 @@ class ReplicationCore:
             return
         peer.status = status
         peer.contact_s = max(peer.contact_s, echo.sent_s)
+        if status.is_working:
+            peer.working_s = peer.contact_s
+        peer.drained_s = min(peer.drained_s, now_s) if status.is_drained else math.inf
         peer.confirmed_sequence = status.applied_sequence if status.accepted_incarnation == self._incarnation else 0
         for stream_id, durable_count, committed_count in status.streams:
             stream = self._get_stream(stream_id)

@@ -42,12 +42,21 @@ class LogStatus(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_drained: bool
     disk_state: DiskState
     suspects: list[str]
-    """The members that the sender has not reached for the replacement timeout."""
+    """The members that have been unreachable for the sender, or have not stored, for the replacement timeout."""
     record_version: int
     """The newest RECORD_VERSION that the sender understands."""
     has_damaged_segments: bool = False
     replay_bytes_per_s: float = math.inf
     """What the sender's disk has to spare for the replay of all members."""
+    is_stalled: bool = False
+    """A write has waited for the contact timeout, or has failed, and no later one of its kind has been synced."""
+    is_caught_up: bool = False
+    working_peers: list[str] = []
+    """Those that are in contact with the sender, and say `is_working`."""
+
+    @property
+    def is_working(self) -> bool:
+        return self.is_storing and not self.is_stalled
 
 
 class LogEntries(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -17,6 +17,10 @@ class ProtocolLimits:
     """Towards a peer that is out of contact."""
     contact_timeout_s: float = 1.0
     replacement_timeout_s: float = 60.0
+    drain_timeout_s: float = 10.0
+    """A member that has stopped storing in order to leave resumes after this time, and tries again later."""
+    caught_up_age_s: float = 10.0
+    """A replica counts as caught up if it has the entries of every kind up to this age."""
     window_bytes: int = 16 * 2**20
     """Per stream: the most that is pushed ahead of a peer's fsync, or appended ahead of the acknowledgement."""
     fetch_delay_s: float = 0.025
@@ -71,6 +75,10 @@ class PeerState:
     """The peer knows every change up to this replica's status with this sequence number."""
     contact_s: float = -math.inf
     """When this replica sent the newest probe that came back, so both directions worked after it."""
+    working_s: float = -math.inf
+    """Like `contact_s`, for the newest status that says `is_working`."""
+    drained_s: float = math.inf
+    """Since when its statuses have said `is_drained`."""
     sent_s: float = -math.inf
     is_status_due: bool = True
 

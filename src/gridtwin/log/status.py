@@ -11,13 +11,14 @@ from gridtwin.runtime.config import REPLICA_COUNT
 if TYPE_CHECKING:
     from gridtwin.log.replica import Replica
 
-CURRENT_AGE_S = 10.0
-"""A replica counts as caught up if it has the entries of every kind up to this age."""
+SERVING_ABSENT_AGE_S = 10.0
 ABSENT_AGE_S = 1.0
 
 
 class GetLogStatus(msgspec.Struct):
     needs_version: bool = False
+    future_peers: list[str] = []
+    """Asks a spare for `join_problem`, as a member beside the nodes with these names."""
 
 
 class CompactLog(msgspec.Struct):
@@ -62,11 +63,13 @@ class LogNodeStatus(msgspec.Struct):
     """Random each time that the node becomes a spare."""
     record_version: int = 0
     """Of a spare, the newest format of records that it reads. Release 0.4.0 does not report it."""
+    join_problem: str | None = None
+    drain_problem: str | None = None
 
     @property
     def absent_names(self) -> list[str]:
         """The peers that are out of contact."""
-        max_age_s = CURRENT_AGE_S if self.state == "serving" else ABSENT_AGE_S
+        max_age_s = SERVING_ABSENT_AGE_S if self.state == "serving" else ABSENT_AGE_S
         return [peer.name for peer in self.peers if peer.contact_age_s is None or peer.contact_age_s > max_age_s]
 
     @property
@@ -83,7 +86,7 @@ class LogNodeStatus(msgspec.Struct):
         if self.state == "empty":
             return (
                 f"its disk is empty, and it waits for members of shard={self.former_shard} that have data; start them. "
-                "For a new cluster, run `gridtwin cluster bootstrap`; if their disks are lost too, "
+                "For a new cluster or shard, run `gridtwin cluster bootstrap`; if their disks are lost too, "
                 "`gridtwin log accept-loss`; if all data is lost, `gridtwin restore` or `gridtwin cluster reset`"
             )
         absent = " and ".join(self.absent_names)
@@ -133,7 +136,7 @@ def describe_replica(replica: "Replica") -> LogNodeStatus:
     elif not core.is_in_standing:
         state = "recovering"
     else:
-        is_current = time.monotonic() - core.history_completeness.complete_s < CURRENT_AGE_S
+        is_current = core.is_caught_up(time.monotonic())
         state = "serving" if is_current and replica.is_complete(core.limits.contact_timeout_s) else "catching_up"
     streams = core.streams.values()
     peers = [
@@ -157,4 +160,5 @@ def describe_replica(replica: "Replica") -> LogNodeStatus:
         damaged_segment_count=len(replica.store.damaged_segments),
         days_until_full=replica.days_until_full,
         archive_problem=replica.archive_problem,
+        drain_problem=replica.drain_problem,
     )

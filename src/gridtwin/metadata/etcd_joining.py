@@ -18,6 +18,7 @@ from gridtwin.metadata.etcd import EtcdStore
 from gridtwin.metadata.etcd_reconfiguration import Member, fetch_members_from_any, get_peer_url, list_initial_members
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.runtime.context import NodeContext
+from gridtwin.runtime.spares import CHECK_TIMEOUT_S
 
 DEFAULT_CLUSTER_TOKEN = "etcd-cluster"
 """etcd's default, with which releases up to 0.3.0 created a store."""
@@ -29,7 +30,7 @@ logger = structlog.get_logger()
 
 
 class GetEtcdMemberState(msgspec.Struct):
-    pass
+    needs_join_problem: bool = False
 
 
 class EtcdMemberState(msgspec.Struct):
@@ -40,6 +41,7 @@ class EtcdMemberState(msgspec.Struct):
     """Random for each empty disk. A new store's token is the hash of all shares, so it differs from the lost one's."""
     is_idle: bool = False
     """The node has no data, and waits to be added."""
+    join_problem: str | None = None
 
     @property
     def is_member(self) -> bool:
@@ -61,6 +63,17 @@ async def fetch_node_state(context: NodeContext, node: NodeConfig) -> EtcdMember
     with contextlib.suppress(UnavailableError):
         return await context.peers.get(node.rpc_address).call(GetEtcdMemberState(), EtcdMemberState, STATE_TIMEOUT_S)
     return None
+
+
+async def can_node_join(context: NodeContext, node: NodeConfig) -> bool:
+    """Whether the spare `node` writes its disk and reaches a quorum."""
+    with contextlib.suppress(UnavailableError):
+        request = GetEtcdMemberState(needs_join_problem=True)
+        state = await context.peers.get(node.rpc_address).call(request, EtcdMemberState, CHECK_TIMEOUT_S)
+        if state.join_problem is not None:
+            logger.warning("etcd_spare_unusable", name=node.name, error=state.join_problem)
+        return state.is_idle and state.join_problem is None
+    return False
 
 
 async def fetch_other_states(context: NodeContext) -> dict[NodeConfig, EtcdMemberState]:

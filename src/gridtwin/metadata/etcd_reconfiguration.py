@@ -7,6 +7,7 @@ not make it safer. See journal/automatic-repair.md.
 
 import asyncio
 import contextlib
+import itertools
 import time
 from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from typing import Any, NamedTuple, TypeVar
@@ -18,18 +19,25 @@ from gridtwin.metadata.etcd import EtcdStore
 from gridtwin.metadata.factory import restrict_to_incarnation
 from gridtwin.runtime.config import Address, ClusterConfig, NodeConfig
 from gridtwin.runtime.context import NodeContext
-from gridtwin.runtime.spares import SpareReport, find_misplaced_member, find_movable_member, rank_replacements
+from gridtwin.runtime.spares import (
+    FAILED_SPARE_TIMEOUT_COUNT,
+    SpareReport,
+    find_misplaced_member,
+    find_movable_member,
+    rank_replacements,
+)
 
 DRAIN_PREFIX = "etcd/drains/"
 """A key with a node's name makes it leave, and keeps it from joining."""
 ROUND_INTERVAL_S = 2.0
-PROBE_TIMEOUT_S = 1.0
+PROBE_TIMEOUT_S = 3.0
 MAX_ROUND_S = 5.0
 """A longer round, as after a pause of this process, counts as this long."""
 SHORTAGE_DELAY_S = 5.0
 """A member that has lost its disk removes and adds itself. No spare is added in between."""
 
 Result = TypeVar("Result")
+NodeCheck = Callable[[NodeConfig], Awaitable[bool]]
 
 logger = structlog.get_logger()
 
@@ -99,6 +107,7 @@ def plan_change(
     absence_s: Mapping[str, float],
     timeout_s: float,
     leaving_names: Collection[str],
+    has_several_domains: bool = True,
 ) -> Change | None:
     """Return the next step towards `member_count` working members. It reads no clock and does no I/O.
 
@@ -107,14 +116,18 @@ def plan_change(
     if len(members) > member_count:  # A member has added itself while a spare was added.
         absent = (node for node in members if node.name in absence_s)
         return Change(next(absent, None) or find_misplaced_member(members) or members[-1], False)
+    # If more members are silent than a quorum allows, they are only slow, since this node has just had one.
+    is_overloaded = 2 * len(absence_s) >= len(members)
     for node in members:
-        is_failed = absence_s.get(node.name, 0.0) >= timeout_s
+        is_failed = absence_s.get(node.name, 0.0) >= timeout_s and not is_overloaded
         if is_failed and len(members) > 2 and rank_replacements(spares, members, node.name):
             return Change(node, False)
-    if absence_s:  # etcd refuses an addition meanwhile, and a removal would cost the quorum.
+    # Both of two members are in every quorum, however slow. Otherwise etcd refuses an addition during an absence.
+    if len(members) < member_count and (len(members) == 2 or not absence_s):
+        ranked = rank_replacements(spares, members, None, requires_two_domains=has_several_domains)
+        return Change(ranked[0], True) if ranked else None
+    if absence_s:  # A removal would cost the quorum.
         return None
-    if len(members) < member_count:
-        return next((Change(node, True) for node in rank_replacements(spares, members, None)), None)
     for node in members if len(members) > 2 else ():
         if node.name in leaving_names and rank_replacements(spares, members, node.name, is_planned=True):
             return Change(node, False)
@@ -124,10 +137,10 @@ def plan_change(
 class Reconfigurer:
     """Runs beside every member, so that a new leader knows for how long the others have been absent."""
 
-    def __init__(
-        self, context: NodeContext, store: EtcdStore, is_idle: Callable[[NodeConfig], Awaitable[bool]]
-    ) -> None:
-        self._context, self._store, self._is_idle = context, store, is_idle
+    def __init__(self, context: NodeContext, store: EtcdStore, is_idle: NodeCheck, can_join: NodeCheck) -> None:
+        self._context, self._store, self._is_idle, self._can_join = context, store, is_idle, can_join
+        self._avoided_until_s: dict[str, float] = {}
+        """For the spares that were added, and did not start."""
         self._report = SpareReport(context)
         self._absence_s: dict[str, float] = {}
         self._shortage_s = self._misplacement_s = 0.0
@@ -166,20 +179,37 @@ class Reconfigurer:
         self._shortage_s = (self._shortage_s + elapsed_s) * (len(members) < member_count)
         self._misplacement_s = (self._misplacement_s + elapsed_s) * bool(find_movable_member(spares, members))
         self._report.update(spares, members)
+        timeout_s = config.log.replace_after_s
+        for node in members:
+            if not entries[get_peer_url(node)].has_started and self._absence_s.get(node.name, 0.0) >= timeout_s / 2:
+                self._avoided_until_s[node.name] = time.monotonic() + FAILED_SPARE_TIMEOUT_COUNT * timeout_s
         if not (spares or len(members) > member_count):
             return False
         if (await self._post("maintenance/status", {})).get("leader") != entries[get_peer_url(own)].id:
             return False
         drains = await restrict_to_incarnation(self._store, config).list_prefix(DRAIN_PREFIX)
         leaving_names = {key.removeprefix(DRAIN_PREFIX) for key in drains}
-        spares, timeout_s = [node for node in spares if node.name not in leaving_names], config.log.replace_after_s
-        if self._misplacement_s >= timeout_s / 2 and (movable := find_movable_member(spares, members)):
-            leaving_names.add(movable.name)
-        change = plan_change(members, spares, member_count, self._absence_s, timeout_s, leaving_names)
+        spares = [node for node in spares if node.name not in leaving_names]
+        if change := self._choose_change(members, spares, leaving_names):
+            verdicts = await asyncio.gather(*map(self._can_join, spares))
+            change = self._choose_change(members, list(itertools.compress(spares, verdicts)), leaving_names)
         if change is None or (change.is_addition and self._shortage_s < SHORTAGE_DELAY_S):
             return False
         await self._apply_change(change, entries)
         return True
+
+    def _choose_change(
+        self, members: Sequence[NodeConfig], spares: Sequence[NodeConfig], leaving_names: set[str]
+    ) -> Change | None:
+        """A spare that has failed to join is the last choice for a repair, and no working member leaves for it."""
+        config = self._context.config
+        member_count, timeout_s = len(list_initial_members(config)), config.log.replace_after_s
+        is_spread = len({node.domain for node in list_initial_members(config)}) > 1
+        preferred = [node for node in spares if self._avoided_until_s.get(node.name, 0.0) <= time.monotonic()]
+        if self._misplacement_s >= timeout_s / 2 and (movable := find_movable_member(preferred, members)):
+            leaving_names = leaving_names | {movable.name}
+        change = plan_change(members, preferred, member_count, self._absence_s, timeout_s, leaving_names, is_spread)
+        return change or plan_change(members, spares, member_count, self._absence_s, timeout_s, (), is_spread)
 
     async def _apply_change(self, change: Change, entries: Mapping[str, Member]) -> None:
         peer_url, name = get_peer_url(change.node), change.node.name
