@@ -132,17 +132,18 @@ def test_generator_behind_an_assumed_closing_is_not_shown_as_de_energized(monkey
 
 
 @pytest.mark.parametrize("expanded_end", [[], [0]])
-@pytest.mark.parametrize("is_far_end_in_group", [False, True])
+@pytest.mark.parametrize("is_far_end_reducible", [False, True])
 def test_line_that_only_an_assumed_opening_separates_from_a_busbar_may_be_energized(
-    monkeypatch, expanded_end, is_far_end_in_group
+    monkeypatch, expanded_end, is_far_end_reducible
 ):
     system = create_substations("single_busbar", "case30", 1)
-    grid, line = system.grid, 2 if is_far_end_in_group else find_loaded_line(system)
+    grid, line = system.grid, 2 if is_far_end_reducible else find_loaded_line(system)
     near_breaker, far_breaker = list_line_breakers(system, line)
     is_closed = grid.branches.is_from_closed & (np.arange(len(grid.branches)) != far_breaker)
     grid = replace(grid, branches=replace(grid.branches, is_from_closed=is_closed))
     system, nodes = remove_statuses(replace(system, grid=grid), [far_breaker]), get_end_buses(grid)[line]
-    assert (SwitchGroups(system).bus_group[nodes[1]] >= 0) == is_far_end_in_group
+    groups = SwitchGroups(system)
+    assert groups.is_irreducible[groups.bus_group[nodes[1]]] != is_far_end_reducible
     fix_expansion(monkeypatch, nodes[expanded_end])
     state = start_workers(system, 1).run(12, [near_breaker])[-1][1]
     assert (state.energized["label"][nodes] == Label.UNKNOWN).all()

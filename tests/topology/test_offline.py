@@ -103,8 +103,13 @@ def test_switch_without_a_sensor_is_inferred_or_shown_as_assumed():
     positions = np.array([[get_position(case, state, switch) for switch in pair] for pair in pairs])
     assert (positions["reason"][:, 0] == Reason.ASSUMED).all()
     assert (positions["position"][:, 0] == 0).all()
-    assert set(positions["reason"][:, 1].tolist()) == {Reason.ASSUMED, Reason.INFERRED_FROM_FLOWS}
+    assert (positions["reason"][:, 1] == Reason.ASSUMED).all()  # A transfer would change no reading.
+    assert (state.branches["label"][pairs] == Label.UNKNOWN).all()
     assert (state.buses["label"][:, :2] != Label.UNKNOWN).all()
+    breakers = list_line_breakers(system, find_loaded_line(system))
+    case = create_switched_case(remove_statuses(system, breakers))
+    assert_no_false_value(case, state := estimate_offline(case))
+    assert {get_position(case, state, switch)["reason"] for switch in breakers} == {Reason.INFERRED_FROM_FLOWS}
 
 
 def test_assumed_opening_proves_no_outage():

@@ -106,6 +106,8 @@ class Section(IntEnum):
     STATUS_DOUBTS = 3
     DISPUTES = 4
     """`disputes.DISPUTE_DTYPE`."""
+    INJECTIONS = 5
+    """See `topology.injections`."""
 
 
 def encode_section(section: Section, payload: bytes) -> bytes:

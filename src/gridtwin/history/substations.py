@@ -18,6 +18,7 @@ from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.state import State, concatenate_states
 from gridtwin.model.system import System
 from gridtwin.topology.groups import has_topology
+from gridtwin.topology.injections import InjectionMemory
 from gridtwin.topology.layout import Need
 from gridtwin.versions.codec import Keyframe, decode_states
 
@@ -79,6 +80,7 @@ class ReducedPastEstimate(PastEstimate):
                 compact.list_published_needs(areas, state, needs)
         self._reduction = reduction = cache.reductions.get_reduction(system, needs >= Need.USEFUL)
         self._base_states = {} if base is None else dict(enumerate(split_state(system, base.state)))
+        self._base_checkpoints = {} if base is None else dict(enumerate(base.checkpoints))
         self._reduced_frames: dict[int, Mapping[int, Frame]] = {}
         reduced_versions = [self._contract_version(version) for version in versions]
         super().__init__(reduction.system, time_us, self._reduce_frames(frames), reduced_versions, cache)
@@ -108,14 +110,14 @@ class ReducedPastEstimate(PastEstimate):
 
     def compute_state(self, earlier_frames: EarlierFrames, latest: Version | None = None) -> State:
         reduced = super().compute_state(self._reduce_earlier_frames(earlier_frames), self._contract_version(latest))
-        reduction, states = self._reduction, []
-        memory_mw = np.zeros(len(reduction.groups.terminals))
+        reduction, states = self._reduction, {}
+        memory, outages = InjectionMemory(reduction.groups), reduction.groups.outages
         for area, part in enumerate(split_state(reduction.system, reduced)):
             frame, base = self._whole_frames.get(area), self._base_states.get(area)
-            if base is not None:
-                reduction.groups.load_injections(area, base, memory_mw)
-            states.append(reduction.expand_state(area, part, frame, self.time_us, self._needs, memory_mw, base))
-        return concatenate_states(states)
+            memory.load_area(area, base, self._base_checkpoints.get(area, b""))
+            states[area] = reduction.expand_state(area, part, frame, self.time_us, self._needs, memory, base)
+        outages.withhold_unproven_outages(states, outages.find_regions(states, self._whole_frames))
+        return concatenate_states(list(states.values()))
 
 
 def create_past_estimate(

@@ -19,6 +19,8 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True):
     candidate: GroupSet | None = None
     """Those of the estimator that it is preparing."""
     is_ready: bool = False
+    has_border_outage: bool | None = None
+    """Whether its last state had an outage whose proof needs other areas. None from a worker of release 0.5.0."""
 
 
 class Decision(NamedTuple):

@@ -1,82 +1,269 @@
-"""Withholds the outages that rest on the assumed position of a switch without a sensor. An assumption proves none."""
+"""Keeps assumptions and crew reports from acting as evidence about other switches of their switchyard.
 
-import numpy as np
+The estimator treats both as reports, and needs only one of several equal explanations. These kernels run before and
+after it, in the rows of the whole system, so they do not depend on whether a group is compact or expanded.
+"""
 
-from gridtwin.arrays import BoolArray, IndexArray, RecordArray
-from gridtwin.estimation.compilation import compile_allocating, compile_inline, widen_integer
+from gridtwin.arrays import ByteArray, RecordArray
+from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline
+from gridtwin.estimation.parameters import EVENT_SPREAD_US
+from gridtwin.model.frame import NO_AGE_US
+from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.state import Reason
-from gridtwin.topology.cells import DE_ENERGIZED, DETERMINED, OBSERVED, TOPOLOGY_UNKNOWN
-from gridtwin.topology.layout import OPEN
-from gridtwin.topology.nodes import withhold_voltage
-from gridtwin.topology.positions import StateTables
+from gridtwin.topology.cells import CONTRADICTED, INFERRED, NO_EVIDENCE, OBSERVED, TOPOLOGY_UNKNOWN, write_unknown
+from gridtwin.topology.connectivity import (
+    FRESH,
+    OVERRIDE,
+    find_far_side,
+    get_group,
+    is_assumed,
+    read_positions,
+    trace_components,
+)
+from gridtwin.topology.frames import is_usable
+from gridtwin.topology.layout import BRANCH_END, CLOSED, OPEN, UNKNOWN, AreaTables, Group, Scratch
+from gridtwin.topology.nodes import mark_borders
+from gridtwin.topology.positions import (
+    CONFLICT,
+    CRITICAL,
+    FROM_FLOWS,
+    Readings,
+    StateTables,
+    get_flow_age,
+    has_power_reading,
+    is_significant,
+    write_assumption,
+)
 
-_ASSUMED = int(Reason.ASSUMED)
-_CONDUCTING, _ASSUMED_OPEN, _KNOWN_OPEN = range(3)
-
-
-@compile_inline
-def _is_dead(state: StateTables, bus: int) -> bool:
-    return bool(bus >= 0 and state.energized[bus].label != 0 and not state.energized[bus].value)
-
-
-@compile_inline
-def _classify_edge(edge: RecordArray, state: StateTables) -> int:
-    kind = _CONDUCTING
-    for side in range(2):
-        row, is_open = edge["breaker"][side], edge["position"][side] == OPEN
-        if row >= 0 and state.breakers[row].reason == _ASSUMED:
-            kind = max(kind, _ASSUMED_OPEN * is_open)
-        elif state.breakers[row].position == OPEN if row >= 0 else is_open:
-            kind = _KNOWN_OPEN
-    return kind
-
-
-@compile_inline
-def _find_root(parents: IndexArray, bus: int) -> int:
-    while parents[bus] != bus:
-        parents[bus] = parents[parents[bus]]
-        bus = widen_integer(parents[bus])
-    return bus
+_ASSUMED, _OVERRIDE_REASON = int(Reason.ASSUMED), int(Reason.OVERRIDE)
 
 
-@compile_allocating
-def withhold_assumed_isolations(edges: RecordArray, has_load: BoolArray, state: StateTables) -> None:
-    """Withhold each dead part that an assumed opening separates from a bus that may be live.
+@compile_helper
+def _select_paths(group: Group, scratch: Scratch, reports: RecordArray, origin: int, age_us: int) -> None:
+    """Set `verdicts` for the switches on the paths by which power could reach or leave the component `origin`.
 
-    A voltage sensor shows that a part is dead. So do the meters around it, unless it has at most one load.
+    They cross only assumed openings, and those that crews reported before the reading with `age_us`. `is_needed`
+    marks the components with a branch or a source.
     """
-    parents, rows, count = np.arange(len(state.buses), dtype=np.int32), np.empty(len(edges), np.int32), 0
-    for row in range(len(edges)):
-        first, second = widen_integer(edges[row].bus[0]), widen_integer(edges[row].bus[1])
-        if _is_dead(state, first) or _is_dead(state, second):
-            rows[count], count = row, count + 1
-            if _is_dead(state, first) and _is_dead(state, second) and _classify_edge(edges[row], state) == _CONDUCTING:
-                parents[_find_root(parents, first)] = _find_root(parents, second)
-    evidence, is_withheld = np.zeros(len(parents), np.int32), np.zeros(len(parents), np.bool_)
-    for bus in range(len(parents) if count else 0):
-        parents[bus] = _find_root(parents, bus)
-        evidence[parents[bus]] += 2 * (state.energized[bus].label == OBSERVED) + has_load[bus]
-    is_growing = True
+    visits, is_selected, is_growing = scratch.visits, scratch.verdicts, True
+    is_selected[: len(group.switches)] = False
+    for node in range(len(group.nodes)):
+        is_end = visits[node].is_needed or (visits[origin].is_needed and visits[node].terminal_count > 0)
+        visits[node].is_marked, visits[node].first_count, visits[node].degree = node == origin, is_end, 0
     while is_growing:
         is_growing = False
-        for row in rows[:count]:
-            for side in range(2 if _classify_edge(edges[row], state) == _ASSUMED_OPEN else 0):
-                bus, far = widen_integer(edges[row].bus[side]), widen_integer(edges[row].bus[1 - side])
-                if _is_dead(state, bus) and evidence[parents[bus]] < 2 and not is_withheld[parents[bus]]:
-                    is_withheld[parents[bus]] = not _is_dead(state, far) or is_withheld[parents[far]]
-                    is_growing |= is_withheld[parents[bus]]
-    for row in rows[:count]:
-        for bus in edges[row].bus:
-            if bus < 0 or not is_withheld[parents[bus]]:
+        for index in range(len(group.switches)):
+            switch, report = group.switches[index], reports[group.switches[index].breaker]
+            first, second = visits[visits[switch.from_node].component], visits[visits[switch.to_node].component]
+            is_soft = is_assumed(switch, report) or (report.evidence == OVERRIDE and report.evidence_age_us > age_us)
+            is_new = first.component != second.component and not is_selected[index]
+            if is_soft and is_new and (first.is_marked or second.is_marked):
+                is_selected[index] = is_growing = True
+                for visit in (first, second):
+                    visit.is_marked, visit.degree = visit.is_marked or not visit.first_count, visit.degree + 1
+    has_end = False
+    for node in range(len(group.nodes)):
+        has_end |= visits[node].degree > 0 and not visits[node].is_marked
+    is_shrinking = True
+    while is_shrinking:  # Remove the dead ends.
+        is_shrinking = False
+        for index in range(len(group.switches)):
+            switch = group.switches[index]
+            first, second = visits[visits[switch.from_node].component], visits[visits[switch.to_node].component]
+            is_dead_end = not has_end
+            for visit in (first, second):
+                is_dead_end |= visit.degree == 1 and visit.is_marked and visit.component != origin
+            if is_selected[index] and is_dead_end:
+                is_selected[index], is_shrinking = False, True
+                first.degree, second.degree = first.degree - 1, second.degree - 1
+
+
+@compile_helper
+def _may_status_explain(group: Group, scratch: Scratch, reports: RecordArray, component: int, age_us: int) -> bool:
+    """Return whether a status at the border of `component` may be newer than the reading with `age_us`, or be stuck.
+
+    The estimator decides these cases, since one switch explains them.
+    """
+    visits = scratch.visits
+    for switch in group.switches:
+        first, second = visits[switch.from_node].component, visits[switch.to_node].component
+        report = reports[switch.breaker]
+        if (first == component) != (second == component) and report.evidence == FRESH:
+            is_newer = age_us + EVENT_SPREAD_US >= min(report.change_age_us, MAX_READING_AGE_US)
+            if is_newer or visits[first + second - component].is_needed:
+                return True
+    return False
+
+
+@compile_entry
+def find_refuted_openings(tables: AreaTables, scratch: Scratch, readings: Readings, omitted: ByteArray) -> bool:
+    """Set `omitted` to OPEN for the assumed and crew-reported openings that isolate a terminal with a measured flow.
+
+    Return whether there is any. The estimator could close only one of them at a time, and would reject the meter.
+    """
+    visits, reports, is_found = scratch.visits, readings.reports, False
+    for group_index in range(len(tables.groups)):
+        group = get_group(tables, group_index)
+        read_positions(group, scratch, reports)
+        trace_components(group, scratch, True)
+        for node in range(len(group.nodes)):
+            visits[node].is_needed = False
+        for terminal in group.terminals:
+            visits[visits[terminal.node].component].is_needed |= terminal.kind == BRANCH_END or terminal.is_source
+        for terminal in group.terminals:
+            component, age_us = int(visits[terminal.node].component), NO_AGE_US
+            if visits[component].is_needed and visits[component].terminal_count > 1:
                 continue
-            withhold_voltage(state, widen_integer(bus), TOPOLOGY_UNKNOWN)
-            for column in (2, 3):
-                _remove_outage_reason(state.buses[bus, column])
-            for column in range(5 if edges[row].branch >= 0 else 0):
-                _remove_outage_reason(state.branches[edges[row].branch, column])
+            for row in (terminal.p_row, terminal.q_row):
+                if has_power_reading(readings, row):
+                    age_us = min(age_us, int(readings.quantities[row].oldest_age_us))
+            if age_us == NO_AGE_US or _may_status_explain(group, scratch, reports, component, age_us):
+                continue
+            _select_paths(group, scratch, reports, component, age_us)
+            for index in range(len(group.switches)):
+                if scratch.verdicts[index]:
+                    omitted[group.switches[index].breaker], is_found = OPEN, True
+    return is_found
 
 
 @compile_inline
-def _remove_outage_reason(cell: RecordArray) -> None:
-    if cell["reason"] == DE_ENERGIZED:
-        cell["reason"] = DETERMINED
+def _get_claim(row: RecordArray, report: RecordArray) -> int:
+    """Return the position that the estimator has derived from the flows, or UNKNOWN."""
+    if row["reason"] == FROM_FLOWS:
+        return int(row["position"])
+    is_refuted = row["label"] == 0 and row["flags"] & CONFLICT != 0 and report["evidence"] == OVERRIDE
+    return OPEN + CLOSED - int(report["position"]) if is_refuted else UNKNOWN
+
+
+@compile_helper
+def _withdraw_claim(switch: RecordArray, report: RecordArray, omitted: int, row: RecordArray) -> None:
+    claim, expected = _get_claim(row, report), omitted
+    if report["evidence"] in (FRESH, OVERRIDE):
+        expected = int(report["position"])
+    elif is_assumed(switch, report):
+        expected = int(switch["normal_position"])
+    row["position"], row["label"], row["evidence_age_us"] = UNKNOWN, 0, NO_AGE_US
+    row["reason"] = NO_EVIDENCE if expected in (UNKNOWN, claim) else CONTRADICTED
+    row["flags"] &= CONFLICT * (report["evidence"] == FRESH)  # The flag would overrule a crew report.
+    if is_assumed(switch, report) and expected == claim:
+        write_assumption(row)
+
+
+@compile_helper
+def _review_openings(
+    group: Group, scratch: Scratch, readings: Readings, omitted: ByteArray, state: StateTables
+) -> None:
+    """Flows prove an opening only if observed switches join each of its nodes to a terminal or a voltage sensor."""
+    visits = scratch.visits
+    for index in range(len(group.switches)):
+        row = state.breakers[group.switches[index].breaker]
+        scratch.positions[index] = row.position if row.label == OBSERVED else OPEN
+    trace_components(group, scratch, False)
+    for node in range(len(group.nodes)):
+        visits[visits[node].component].terminal_count += is_usable(readings.quantities, group.nodes[node].voltage_row)
+    for switch in group.switches:
+        row, report = state.breakers[switch.breaker], readings.reports[switch.breaker]
+        first, second = visits[visits[switch.from_node].component], visits[visits[switch.to_node].component]
+        if _get_claim(row, report) == OPEN and min(first.terminal_count, second.terminal_count) == 0:
+            _withdraw_claim(switch, report, int(omitted[switch.breaker]), row)
+
+
+@compile_helper
+def _review_closings(
+    group: Group, scratch: Scratch, readings: Readings, omitted: ByteArray, state: StateTables
+) -> None:
+    """A flow proves a closing only if it is measured there, or if no positions of other switches give it a bypass."""
+    for index in range(len(group.switches)):
+        row = state.breakers[group.switches[index].breaker]
+        scratch.positions[index] = OPEN if row.position == OPEN and row.reason != _OVERRIDE_REASON else CLOSED
+    trace_components(group, scratch, False)
+    age_us = -1
+    for index in range(len(group.switches)):
+        switch, has_flow, is_measured = group.switches[index], False, False
+        row, report = state.breakers[switch.breaker], readings.reports[switch.breaker]
+        for cell in state.branches[switch.branch, :4]:
+            if is_significant(cell, readings.min_power_mw):
+                has_flow, is_measured = True, is_measured or cell.label == OBSERVED
+        is_bridge = find_far_side(group, scratch, index) >= 0
+        if _get_claim(row, report) == CLOSED and not (is_bridge or is_measured):
+            _withdraw_claim(switch, report, int(omitted[switch.breaker]), row)
+        elif row.reason == _ASSUMED and switch.normal_position == CLOSED and is_bridge and has_flow:
+            age_us = age_us if age_us >= 0 else get_flow_age(group, readings)
+            row.position, row.label, row.reason, row.evidence_age_us = CLOSED, INFERRED, FROM_FLOWS, age_us
+
+
+@compile_helper
+def _flag_assumed_supplies(group: Group, scratch: Scratch, readings: Readings, state: StateTables) -> None:
+    """Flag the live nodes that only switches without a known position join to a voltage sensor or a flow of power."""
+    visits = scratch.visits
+    for index in range(len(group.switches)):
+        scratch.positions[index] = state.breakers[group.switches[index].breaker].position
+    trace_components(group, scratch, False)
+    mark_borders(group, scratch)
+    for node in range(len(group.nodes)):
+        visits[visits[node].component].has_unknown_switch &= state.buses[group.nodes[node].bus, 0].label != OBSERVED
+    for terminal in group.terminals:
+        has_power = has_power_reading(readings, terminal.p_row) or has_power_reading(readings, terminal.q_row)
+        visits[visits[terminal.node].component].has_unknown_switch &= not has_power
+    for node in range(len(group.nodes)):
+        bus = group.nodes[node].bus
+        if visits[visits[node].component].has_unknown_switch and state.energized[bus].value:
+            state.energized[bus].flags |= CRITICAL * (state.energized[bus].label != 0)
+            for cell in state.buses[bus, :2]:
+                cell.flags |= CRITICAL * (cell.label != 0)
+
+
+@compile_helper
+def _withhold_loop_flows(group: Group, scratch: Scratch, state: StateTables) -> None:
+    """Withhold the unmeasured flows in each loop that a switch without a known position may open or close."""
+    visits = scratch.visits
+    for index in range(len(group.switches)):
+        scratch.positions[index] = state.breakers[group.switches[index].breaker].position
+    trace_components(group, scratch, True)
+    for number in range(len(group.nodes)):  # `first_count` names the part that remains connected without the bridges.
+        visit = visits[visits[number].visited_node]
+        is_first = visit.parent < 0 or visit.low == visit.number
+        visit.first_count = visits[number].visited_node if is_first else visits[visit.parent].first_count
+        visit.is_marked = False
+    for index in range(len(group.switches)):
+        first, second = visits[group.switches[index].from_node], visits[group.switches[index].to_node]
+        if scratch.positions[index] == UNKNOWN and first.first_count == second.first_count:
+            visits[first.first_count].is_marked = True
+    for index in range(len(group.switches)):
+        switch = group.switches[index]
+        part, cells = visits[switch.from_node].first_count, state.branches[switch.branch]
+        if scratch.positions[index] == OPEN or part != visits[switch.to_node].first_count or not visits[part].is_marked:
+            continue
+        for column in range(5):
+            is_measured = OBSERVED in (cells[column % 2].label, cells[column % 2 + 2].label)
+            if not is_measured and (column < 4 or cells[column].label):
+                write_unknown(cells[column], TOPOLOGY_UNKNOWN)
+
+
+@compile_entry
+def review_switchyards(
+    tables: AreaTables,
+    scratch: Scratch,
+    readings: Readings,
+    frame_reports: RecordArray,
+    omitted: ByteArray,
+    state: StateTables,
+) -> None:
+    """Withhold the positions and flows in `state` that other positions of the switches without a status would change.
+
+    `readings` are those of the estimate, which lack the `omitted` positions of `frame_reports` or of assumptions.
+    """
+    for group_index in range(len(tables.groups)):
+        group, has_manual_point = get_group(tables, group_index), False
+        for switch in group.switches:
+            has_manual_point |= switch.is_manual
+        if has_manual_point:
+            _review_openings(group, scratch, readings, omitted, state)
+            _review_closings(group, scratch, readings, omitted, state)
+            _flag_assumed_supplies(group, scratch, readings, state)
+        for switch in group.switches:
+            row = state.breakers[switch.breaker]
+            if frame_reports[switch.breaker].evidence == OVERRIDE and omitted[switch.breaker] != UNKNOWN:
+                row.evidence, row.flags = OVERRIDE, row.flags | CONFLICT * (row.position == CLOSED)
+                row.reason = row.reason if row.label else CONTRADICTED
+        _withhold_loop_flows(group, scratch, state)

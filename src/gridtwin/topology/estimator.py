@@ -16,8 +16,10 @@ from gridtwin.model.state import State
 from gridtwin.model.system import System, list_area_rows
 from gridtwin.topology.agreement import GroupSet, Proposal, decide_expansion
 from gridtwin.topology.groups import SwitchGroups, has_topology
+from gridtwin.topology.injections import InjectionMemory
 from gridtwin.topology.layout import Need
 from gridtwin.topology.reduction import Reduction
+from gridtwin.topology.regions import TIE_DTYPE
 
 SUSPICION_US = 1_000_000
 """A group is expanded once it has been suspect for this long. A search explains most conflicts sooner."""
@@ -39,8 +41,8 @@ MAX_IMMEDIATE_BUS_COUNT = 300
 STEPS_PER_ATTEMPT = 2
 """Of that preparation, so that it also ends on a worker without idle time."""
 OFFLINE_PASS_COUNT = 3
-_TAG = create_tag(0xFFFF, 0)
-"""No round of the estimator has this index."""
+_TAG, _OUTAGE_TAG = create_tag(0xFFFF, 0), create_tag(0xFFFE, 0)
+"""No round of the estimator has these indices."""
 
 
 class _Variant(NamedTuple):
@@ -87,7 +89,10 @@ class TopologyEstimator:
             (3, len(groups.groups)), np.int64
         )
         self._activated_at_us = 0
-        self._memory_mw = np.zeros(len(groups.terminals))
+        self._memory = InjectionMemory(groups)
+        self._has_border_outage = False
+        self._outage_workers: list[int] = []
+        """Those that exchange the regions at their ties in this attempt."""
         self._states: dict[int, State] = {}
         self._checkpoints: dict[int, bytes] = {}
         """Those that were adopted, and that no attempt has followed yet."""
@@ -126,22 +131,23 @@ class TopologyEstimator:
         self._states.pop(area, None)
         if state is not None:
             self._states[area] = state
-            self._groups.load_injections(area, state, self._memory_mw)
+        self._memory.load_area(area, state, checkpoint)
         self._hand_over(area, checkpoint)
 
     def create_checkpoints(self, areas: Iterable[int]) -> dict[int, bytes]:
-        return self._active.estimator.create_checkpoints(areas)
+        checkpoints = self._active.estimator.create_checkpoints(areas)
+        return {area: data and data + self._memory.encode_area(area) for area, data in checkpoints.items()}
 
     def reset(self) -> None:
         self._active.estimator.reset()
-        self._candidate = None
+        self._candidate, self._has_border_outage, self._outage_workers = None, False, []
         self._active.reduction.is_unsettled[:] = False
         for table in (
             self._needs,
             self._suspect_since_us,
             self._undecided_since_us,
             self._retained_until_us,
-            self._memory_mw,
+            self._memory.records,
         ):
             table[:] = 0
         for items in (self._states, self._checkpoints, self._preloaded, self._earlier_reports):
@@ -191,8 +197,9 @@ class TopologyEstimator:
         solve = partial(self._solve, as_of_us, own_frames, area_worker, worker_index, exchange, is_live)
         if not is_live:
             expanded: GroupSet = frozenset()
+            is_reducible, self._outage_workers = ~self._groups.is_irreducible, []
             for index in range(OFFLINE_PASS_COUNT):
-                previous, expanded = expanded, expanded | set(np.flatnonzero(self._needs).tolist())
+                previous, expanded = expanded, expanded | set(np.flatnonzero(self._needs * is_reducible).tolist())
                 if index and expanded == previous:
                     break
                 self._states.clear()
@@ -224,9 +231,16 @@ class TopologyEstimator:
         for area, state in states.items():
             previous = self._states.get(area)
             states[area] = self._states[area] = reduction.expand_state(
-                area, state, frames.get(area), as_of_us, self._needs, self._memory_mw, previous
+                area, state, frames.get(area), as_of_us, self._needs, self._memory, previous
             )
             self._checkpoints.pop(area, None)
+        outages = self._groups.outages
+        ties = outages.find_regions(states, frames)
+        self._has_border_outage = outages.has_border_outage(ties)
+        if workers := self._outage_workers:
+            payloads, _ = await gather_all(exchange, workers, worker_index, _OUTAGE_TAG, ties.tobytes(), {})
+            ties = np.frombuffer(b"".join(payloads.values()), TIE_DTYPE)
+        outages.withhold_unproven_outages(states, ties)
         return states
 
     def _reduce_frame(self, area: int, frame: Frame) -> Frame:
@@ -249,6 +263,7 @@ class TopologyEstimator:
 
     def _list_requested_groups(self, as_of_us: int, areas: list[int], frames: Mapping[int, Frame]) -> GroupSet:
         rows = list_area_rows(self._groups.group_start, areas)
+        rows = rows[~self._groups.is_irreducible[rows]]
         is_expanded, is_required = self._active.reduction.is_expanded[rows], self._needs[rows] == Need.REQUIRED
         is_due = self._find_due_groups(as_of_us)[rows] & (self._activated_at_us + SUSPICION_INTERVAL_US <= as_of_us)
         is_needed = is_required | is_due | is_expanded & (self._undecided_since_us[rows] > 0)
@@ -278,14 +293,19 @@ class TopologyEstimator:
         exchange: Exchange,
     ) -> None:
         candidate, requested = self._candidate, self._list_requested_groups(as_of_us, areas, frames)
-        proposal = Proposal(self._active.expanded, requested)
+        proposal = Proposal(self._active.expanded, requested, has_border_outage=self._has_border_outage)
         if candidate is not None:
             for _ in range(STEPS_PER_ATTEMPT):
                 candidate.advance_preparation()
-            proposal = Proposal(self._active.expanded, requested, candidate.expanded, candidate.variant is not None)
+            is_ready = candidate.variant is not None
+            proposal = msgspec.structs.replace(proposal, candidate=candidate.expanded, is_ready=is_ready)
         workers = np.unique(area_worker).tolist()
         payloads, _ = await gather_all(exchange, workers, worker_index, _TAG, msgspec.msgpack.encode(proposal), {})
         proposals = [msgspec.msgpack.decode(payloads[worker], type=Proposal) for worker in workers]
+        flags = [item.has_border_outage for item in proposals]
+        self._outage_workers = [worker for worker, flag in zip(workers, flags, strict=True) if flag is not None] * any(
+            flags
+        )
         max_idle_count = max(MAX_IDLE_COUNT, int(MAX_IDLE_SHARE * len(self._needs)))
         decision = decide_expansion(proposals, len(self._groups.sections) <= MAX_IMMEDIATE_BUS_COUNT, max_idle_count)
         if decision.active != self._active.expanded:

@@ -4,7 +4,7 @@ The estimator needs only one hypothesis for a flow that has ended: an open branc
 leave the other switches that may have opened instead as observed. The same holds for a flow across open switches.
 """
 
-from gridtwin.arrays import FloatArray, RecordArray
+from gridtwin.arrays import RecordArray
 from gridtwin.estimation.compilation import compile_helper, compile_inline
 from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.state import Reason
@@ -19,10 +19,9 @@ from gridtwin.topology.cells import (
 )
 from gridtwin.topology.connectivity import FRESH, NO_REPORT, find_far_side, read_positions, trace_components
 from gridtwin.topology.flows import IMBALANCE_RATIO
-from gridtwin.topology.layout import ACCEPTED, BRANCH_END, CLOSED, DOUBTED, OPEN, RESIDENT, UNKNOWN, Group, Scratch
+from gridtwin.topology.layout import ACCEPTED, BRANCH_END, CLOSED, DOUBTED, OPEN, UNKNOWN, Group, Scratch
 from gridtwin.topology.nodes import (
     mark_borders,
-    withhold_assumed_outages,
     withhold_node,
     withhold_reported_outages,
     withhold_voltage,
@@ -35,7 +34,7 @@ from gridtwin.topology.positions import (
     doubt_closings,
     doubt_dead_stubs,
     get_evidence_age,
-    has_injection_ended,
+    judge_injection,
 )
 from gridtwin.topology.unchecked import mark_unchecked_values
 
@@ -44,22 +43,24 @@ _OVERRIDE_REASON, _ASSUMED = int(Reason.OVERRIDE), int(Reason.ASSUMED)
 
 @compile_helper
 def _judge_terminals(
-    group: Group, scratch: Scratch, readings: Readings, reduced: StateTables, state: StateTables, memory_mw: FloatArray
+    group: Group, scratch: Scratch, readings: Readings, reduced: StateTables, state: StateTables, memory: RecordArray
 ) -> bool:
     """Set `is_sound` of each bay, and return whether all are."""
     are_sound = True
+    mark_borders(group, scratch)
     for index in range(len(group.terminals)):
         terminal, bay = group.terminals[index], scratch.bays[index]
         bay.position, bay.is_sound = CLOSED, True
-        if scratch.visits[scratch.visits[terminal.node].component].terminal_count == 1:
-            memory_mw[index] = 0.0
-        elif terminal.kind == BRANCH_END:
+        is_connected = scratch.visits[scratch.visits[terminal.node].component].terminal_count > 1
+        if terminal.kind != BRANCH_END:
+            bus = group.nodes[terminal.node].bus
+            is_connected |= scratch.visits[scratch.visits[terminal.node].component].has_unknown_switch
+            is_live, cells = state.energized[bus].label == 0 or state.energized[bus].value != 0, state.buses[bus]
+            has_ended = judge_injection(group, scratch, terminal, is_connected, is_live, cells, readings, memory[index])
+            bay.is_sound = not (has_ended and is_connected and is_live)
+        elif is_connected:
             row = reduced.breakers[terminal.breaker]
             bay.is_sound = row.position == CLOSED or (row.position == UNKNOWN and row.reason != CONTRADICTED)
-        elif terminal.kind == RESIDENT:
-            bus = group.nodes[terminal.node].bus
-            is_dead = state.energized[bus].label != 0 and not state.energized[bus].value
-            bay.is_sound = is_dead or not has_injection_ended(terminal, state.buses[bus], readings, memory_mw[index:])
         are_sound &= bay.is_sound
     return are_sound
 
@@ -149,15 +150,14 @@ def review_expanded_group(
     readings: Readings,
     reduced: StateTables,
     state: StateTables,
-    memory_mw: FloatArray,
+    memory: RecordArray,
     is_unsettled: bool,
 ) -> bool:
     """Withhold, in `state`, what rests on the switches that are doubted. Return whether anything in the group is."""
     read_positions(group, scratch, readings.reports)
     trace_components(group, scratch, False)
-    withhold_assumed_outages(group, scratch, readings.reports, state)
     scratch.verdicts[: len(group.switches)] = DOUBTED if is_unsettled else ACCEPTED
-    if not _judge_terminals(group, scratch, readings, reduced, state, memory_mw):
+    if not _judge_terminals(group, scratch, readings, reduced, state, memory):
         doubt_closings(group, scratch, DOUBTED)
     for node in range(len(group.nodes)):
         if scratch.visits[node].component == node and state.buses[group.nodes[node].bus, 0].value > LIVE_VOLTAGE_PU:

@@ -59,12 +59,15 @@ def _add_outflow(scratch: Scratch, node: int, p: RecordArray, q: RecordArray, si
 
 
 @compile_inline
-def _has_flow_ended(group: Group, terminal: RecordArray, readings: Readings, reduced: StateTables) -> bool:
+def _has_flow_ended(
+    group: Group, scratch: Scratch, terminal: RecordArray, readings: Readings, reduced: StateTables
+) -> bool:
     """Return whether the estimate confirms that no power leaves through `terminal`, whose bay is reported open."""
     if terminal["kind"] == RESIDENT:
         return not has_injection(terminal, reduced.buses[group.sections[terminal["section"]].bus], readings)
     if terminal["branch"] < 0:  # Another area has the flow, but the estimator doubts an opening that stays unconfirmed.
-        return get_change_age(group, readings.reports) > UNCONFIRMED_OPENING_US
+        component = scratch.visits[terminal["node"]].component
+        return get_change_age(group, scratch, readings.reports, component, OPEN) > UNCONFIRMED_OPENING_US
     return bool(abs(reduced.branches[terminal["branch"], 2 * terminal["side"]].value) < readings.min_power_mw)
 
 
@@ -106,7 +109,7 @@ def sum_outflows(group: Group, scratch: Scratch, readings: Readings, reduced: St
         visits[node].is_marked = is_complete and max(abs(flows[node, P]), abs(flows[node, Q])) > tolerance_mw
     for index in range(len(group.terminals)):
         terminal = group.terminals[index]
-        if scratch.bays[index].position == OPEN and not _has_flow_ended(group, terminal, readings, reduced):
+        if scratch.bays[index].position == OPEN and not _has_flow_ended(group, scratch, terminal, readings, reduced):
             visits[visits[terminal.node].component].is_marked = True
             visits[scratch.mains[terminal.section].component].is_marked = True
 

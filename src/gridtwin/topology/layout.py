@@ -8,6 +8,8 @@ A *compact* group has no switch in the reduced system. Instead, each terminal's 
 closed while the terminal is in the main component. An *expanded* group keeps its nodes and switches. Its bay breakers
 are always reported closed, and serve to show the estimator's doubts about the branch ends.
 
+A *switchyard* is a set of groups that metered switches join. It has the tables of a group, without sections.
+
 Nodes, links, switches, terminals and sections are numbered within their group, and rows within their area. -1 is none.
 """
 
@@ -63,7 +65,9 @@ GROUP_DTYPE = _create_dtype(
 NODE_DTYPE = _create_dtype("bus link_start link_stop section voltage_row angle_row", "is_satellite")
 """The readings of a node belong to the bus of its `section`. One without a normal connection has the first section."""
 LINK_DTYPE = _create_dtype("switch node")
-SWITCH_DTYPE = _create_dtype("branch breaker from_node to_node normal_position", "is_manual", "rating_mva rating_pu")
+SWITCH_DTYPE = _create_dtype(
+    "branch breaker from_node to_node normal_position", "is_manual is_disconnector", "rating_mva rating_pu"
+)
 """`rating_pu` is `Branches.rating_voltage_pu`."""
 SECTION_DTYPE = _create_dtype("hub bus voltage_row angle_row", "has_busbar")
 """`hub` is the node with the most switches, and a busbar unless a branch ends there. The rows are the reduced ones."""
@@ -72,15 +76,18 @@ TERMINAL_DTYPE = _create_dtype(
     "has_shunt is_source is_far_closed",
     "voltage_ratio shift_deg",
 )
-"""`p_row` and `q_row` are a resident's readings in the whole system's frame. From `breaker` on, the rows are the
+"""`p_row` and `q_row` are its readings in the whole system's frame. From `breaker` on, the rows are the
 reduced system's. A row of another area is -1. `bus` is a satellite's own.
 
 While this end is open, its voltage is the far bus's times `voltage_ratio`, which is NaN for a
 transformer, and leads by `shift_deg`.
 """
 
-EDGE_DTYPE = np.dtype([("branch", "i4"), ("bus", "i4", 2), ("breaker", "i4", 2), ("position", "u1", 2)], align=True)
-"""A branch with an end in an area. A row of another area is -1. `position` is the normal one."""
+INJECTION_DTYPE = np.dtype(
+    [("ended_at_us", "i8"), ("power_mw", "f4"), ("has_lost_shunt", "?"), ("is_outdated", "?")], align=True
+)
+"""What is remembered of a terminal: its last significant injection or 0, and since when that has ended without a
+reported opening, or 0. `is_outdated` says that the latest state does not show `power_mw`."""
 
 VISIT_DTYPE = _create_dtype(
     "component parent parent_switch number low cursor visited_node possible_component "

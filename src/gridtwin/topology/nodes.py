@@ -22,7 +22,7 @@ from gridtwin.topology.cells import (
     write_unknown,
     write_value,
 )
-from gridtwin.topology.connectivity import SUSPECT, UNDECIDED, USEFUL, is_assumed
+from gridtwin.topology.connectivity import SUSPECT, UNDECIDED, USEFUL
 from gridtwin.topology.frames import DISAGREEMENT_SIGMAS, is_usable
 from gridtwin.topology.layout import BRANCH_END, CLOSED, OPEN, RESIDENT, SATELLITE, UNKNOWN, Group, Scratch
 from gridtwin.topology.positions import CRITICAL, LIVE_VOLTAGE_PU, Readings, StateTables, has_injection, is_significant
@@ -115,23 +115,6 @@ def withhold_reported_outages(group: Group, state: StateTables, is_reported_dead
         for column in (2, 3):
             if cells[column].value == 0:
                 write_unknown(cells[column], REPORTED_DEAD)
-
-
-@compile_helper
-def withhold_assumed_outages(group: Group, scratch: Scratch, reports: RecordArray, state: StateTables) -> None:
-    """A generator may be running behind a switch that is only assumed to join it to a de-energized busbar."""
-    visits = scratch.visits
-    for index in range(len(group.switches)):
-        switch = group.switches[index]
-        if scratch.positions[index] != CLOSED or not is_assumed(switch, reports[switch.breaker]):
-            continue
-        component, has_source = visits[switch.from_node].component, False
-        for terminal in group.terminals:
-            has_source |= terminal.is_source and visits[terminal.node].component == component
-        for node in range(len(group.nodes) if has_source else 0):
-            cell = state.energized[group.nodes[node].bus]
-            if visits[node].component == component and cell.label == INFERRED and not cell.value:
-                withhold_voltage(state, group.nodes[node].bus, TOPOLOGY_UNKNOWN)
 
 
 @compile_inline
@@ -267,7 +250,8 @@ def _write_injections(
                     write_unknown(state.buses[bus, column], TOPOLOGY_UNKNOWN)
             elif has_injection(terminal, reduced.buses[source], readings):
                 write_unknown(state.buses[bus, column], TOPOLOGY_UNKNOWN)
-        if terminal.kind == SATELLITE and (is_open or main.is_valid):
+        is_inside = scratch.visits[terminal.node].component == main.component
+        if terminal.kind == SATELLITE and (is_open or (main.is_valid and is_inside)):
             _copy_voltage(reduced, source, state, bus)
     for index in range(len(group.sections)):
         if mains[index].score or not mains[index].is_valid:

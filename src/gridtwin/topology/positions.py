@@ -1,14 +1,16 @@
 """Carries the estimator's verdicts on bay breakers over to the switches that each one stands for."""
 
 import math
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-from gridtwin.arrays import FloatArray, RecordArray
+import numpy as np
+
+from gridtwin.arrays import RecordArray
 from gridtwin.estimation.compilation import compile_helper, compile_inline
 from gridtwin.estimation.parameters import EVENT_SPREAD_US
 from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.sensors import MAX_READING_AGE_US
-from gridtwin.model.state import Label, Reason, ValueFlag
+from gridtwin.model.state import Label, Reason, State, ValueFlag
 from gridtwin.topology.connectivity import (
     FRESH,
     OVERRIDE,
@@ -21,6 +23,7 @@ from gridtwin.topology.connectivity import (
 from gridtwin.topology.frames import DISAGREEMENT_SIGMAS, is_fused, is_usable
 from gridtwin.topology.layout import (
     ACCEPTED,
+    BRANCH_END,
     CLOSED,
     DOUBTED,
     INFERRED,
@@ -40,6 +43,8 @@ UNCONFIRMED_OPENING_US = 2_350_000
 ENDED_FLOW_FRACTION = 0.1
 """An injection has ended if it is within its noise, and below this fraction of its last significant value."""
 MIN_POWER_PU = 1e-4
+MAX_BAY_DEGREE = 3
+"""A node with more switches is a busbar."""
 
 OBSERVED_LABEL, INFERRED_LABEL = int(Label.OBSERVED), int(Label.INFERRED)
 MEASURED, CONTRADICTED, FROM_FLOWS = int(Reason.MEASURED), int(Reason.CONTRADICTED), int(Reason.INFERRED_FROM_FLOWS)
@@ -55,12 +60,17 @@ class StateTables(NamedTuple):
     breakers: RecordArray
 
 
+def get_tables(state: State) -> StateTables:
+    return StateTables(*map(np.ascontiguousarray, (state.buses, state.energized, state.branches, state.breakers)))
+
+
 class Readings(NamedTuple):
     """An area's frame, in the rows of the whole system."""
 
     quantities: RecordArray
     reports: RecordArray
     min_power_mw: float
+    as_of_us: int
 
 
 @compile_inline
@@ -68,31 +78,52 @@ def is_significant(cell: RecordArray, min_power_mw: float) -> bool:
     return bool(abs(cell["value"]) > DISAGREEMENT_SIGMAS * cell["sigma"] + min_power_mw)
 
 
+@compile_inline
+def has_power_reading(readings: Readings, row: Any) -> bool:
+    if not is_usable(readings.quantities, row):
+        return False
+    reading = readings.quantities[row]
+    return bool(abs(reading.value) > DISAGREEMENT_SIGMAS * math.sqrt(reading.variance) + readings.min_power_mw)
+
+
 @compile_helper
 def has_injection(terminal: RecordArray, cells: RecordArray, readings: Readings) -> bool:
     """Return whether a resident's estimate, in its bus's `cells`, or its P reading shows an injection."""
-    if is_usable(readings.quantities, terminal["p_row"]):
-        reading = readings.quantities[terminal["p_row"]]
-        is_trusted = cells[2].reason != _SENSOR_REJECTED or cells[2].label == 0
-        if (
-            is_trusted
-            and abs(reading.value) > DISAGREEMENT_SIGMAS * math.sqrt(reading.variance) + readings.min_power_mw
-        ):
-            return True
+    is_trusted = cells[2].reason != _SENSOR_REJECTED or cells[2].label == 0
+    if is_trusted and has_power_reading(readings, terminal["p_row"]):
+        return True
     return is_significant(cells[2], readings.min_power_mw) or is_significant(cells[3], readings.min_power_mw)
 
 
 @compile_helper
-def get_change_age(group: Group, reports: RecordArray) -> int:
-    age_us = NO_AGE_US
+def get_change_age(group: Group, scratch: Scratch, reports: RecordArray, component: int, position: int) -> int:
+    """Return the age of the newest change to `position` of a switch with a node in `component`."""
+    age_us, visits = NO_AGE_US, scratch.visits
     for switch in group.switches:
-        age_us = min(age_us, int(reports[switch.breaker].change_age_us))
+        report = reports[switch.breaker]
+        is_adjacent = component in (visits[switch.from_node].component, visits[switch.to_node].component)
+        if is_adjacent and report.position == position:
+            age_us = min(age_us, int(report.change_age_us))
     return age_us
 
 
+@compile_helper
+def get_flow_age(group: Group, readings: Readings) -> int:
+    """Return the age of the oldest power reading of the group's terminals or, without any, of the area."""
+    age_us, quantities = -1, readings.quantities
+    for terminal in group.terminals:
+        for row in (terminal.p_row, terminal.q_row):
+            if is_usable(quantities, row):
+                age_us = max(age_us, int(quantities[row].oldest_age_us))
+    for row in range(len(quantities) if age_us < 0 else 0):
+        if is_usable(quantities, row):
+            age_us = max(age_us, int(quantities[row].oldest_age_us))
+    return age_us if age_us >= 0 else MAX_READING_AGE_US
+
+
 @compile_inline
-def has_injection_ended(terminal: RecordArray, cells: RecordArray, readings: Readings, memory_mw: FloatArray) -> bool:
-    """`cells` are the bus's. `memory_mw` starts with its last significant injection, which a gradual decline clears."""
+def _track_injection(terminal: RecordArray, cells: RecordArray, readings: Readings, record: RecordArray) -> None:
+    """Update `record` from the `cells` of a connected terminal's live bus. A gradual decline clears its `power_mw`."""
     cell = cells[2]
     value, sigma = abs(cell["value"]), float(cell["sigma"])
     if cell["label"] == OBSERVED_LABEL and is_usable(readings.quantities, terminal["p_row"]):
@@ -100,33 +131,87 @@ def has_injection_ended(terminal: RecordArray, cells: RecordArray, readings: Rea
         value, sigma = abs(reading.value), math.sqrt(reading.variance)
     limit = DISAGREEMENT_SIGMAS * sigma + readings.min_power_mw
     if value > REMEMBERED_SIGMAS * sigma + readings.min_power_mw:
-        memory_mw[0] = value
-    elif value > 0.7 * memory_mw[0]:
-        memory_mw[0] = 0.0
-    has_ended = value < limit and value < ENDED_FLOW_FRACTION * memory_mw[0]
-    return bool(has_ended and not is_significant(cells[3], readings.min_power_mw))
+        record["power_mw"], record["is_outdated"] = value, False
+    elif value > 0.7 * record["power_mw"] and (value >= limit or record["ended_at_us"] == 0):
+        record["power_mw"] = 0.0
+    has_power = value >= limit or is_significant(cells[3], readings.min_power_mw)
+    has_ended = not has_power and value < ENDED_FLOW_FRACTION * record["power_mw"]
+    if has_ended or (record["has_lost_shunt"] and not has_power):
+        record["ended_at_us"] = record["ended_at_us"] or readings.as_of_us
+    elif has_power or (terminal["has_shunt"] and record["power_mw"] == 0):
+        record["ended_at_us"] = 0
+
+
+@compile_helper
+def _doubt_bay_breakers(group: Group, scratch: Scratch, terminal: RecordArray) -> tuple[int, int]:
+    """Doubt the closed switches that can interrupt the current of `terminal`, whatever its disconnectors' positions.
+
+    Return the number of such switches, and of those that are open.
+    """
+    visits, count, open_count = scratch.visits, 0, 0
+    for node in range(len(group.nodes)):
+        visits[node].is_marked = node == terminal["node"]
+        visits[node].is_needed = group.nodes[node].link_stop - group.nodes[node].link_start > MAX_BAY_DEGREE
+    for other in group.terminals:
+        visits[other.node].is_needed |= other.node != terminal["node"]
+    is_growing = True
+    while is_growing:
+        is_growing = False
+        for switch in group.switches:
+            first, second = visits[switch.from_node], visits[switch.to_node]
+            far = second if first.is_marked else first
+            if switch.is_disconnector and first.is_marked != second.is_marked and not far.is_needed:
+                far.is_marked = is_growing = True
+    for index in range(len(group.switches)):
+        switch = group.switches[index]
+        if not switch.is_disconnector and (visits[switch.from_node].is_marked or visits[switch.to_node].is_marked):
+            count, open_count = count + 1, open_count + (scratch.positions[index] == OPEN)
+            if scratch.positions[index] == CLOSED:
+                _doubt_switch(scratch, index, DOUBTED)
+    return count, open_count
+
+
+@compile_helper
+def judge_injection(
+    group: Group,
+    scratch: Scratch,
+    terminal: RecordArray,
+    is_connected: bool,
+    is_live: bool,
+    cells: RecordArray,
+    readings: Readings,
+    record: RecordArray,
+) -> bool:
+    """Return whether the injection of `terminal` has ended without a reported opening. Update its `record`.
+
+    If no status has explained that in time, its breakers are doubted until they report open or the power returns.
+    """
+    record["is_outdated"] = True
+    if is_connected and is_live:
+        _track_injection(terminal, cells, readings, record)
+    is_overdue = record["ended_at_us"] > 0 and abs(readings.as_of_us - record["ended_at_us"]) > UNCONFIRMED_OPENING_US
+    is_explained = not is_connected
+    if is_overdue:
+        count, open_count = _doubt_bay_breakers(group, scratch, terminal)
+        is_explained &= open_count == count
+    if is_explained:
+        record["power_mw"] = record["ended_at_us"] = 0
+    elif not (is_live or is_overdue):
+        record["ended_at_us"] = 0  # The loss of supply explains it.
+    return bool(record["ended_at_us"] > 0)
 
 
 @compile_inline
-def _judge_resident(
-    group: Group, scratch: Scratch, index: int, readings: Readings, reduced: StateTables, memory_mw: FloatArray
-) -> int:
+def _judge_resident(group: Group, scratch: Scratch, index: int, readings: Readings, reduced: StateTables) -> int:
     """Compare the bay of resident `index`, which has no bay breaker, with its injection. Return the verdict."""
     terminal, bay = group.terminals[index], scratch.bays[index]
-    bus = group.sections[terminal.section].bus
-    has_flow = has_injection(terminal, reduced.buses[bus], readings)
+    has_flow = has_injection(terminal, reduced.buses[group.sections[terminal.section].bus], readings)
     bay.published, bay.is_sound = bay.position or (CLOSED if has_flow else UNKNOWN), bay.position != UNKNOWN
-    if bay.position == OPEN:
-        memory_mw[index] = 0.0
-        age_us = get_change_age(group, readings.reports) if has_flow else 0
+    if bay.position == OPEN and has_flow:
+        age_us = get_change_age(group, scratch, readings.reports, scratch.visits[terminal.node].component, OPEN)
         if age_us > UNCONFIRMED_OPENING_US:
             bay.published, bay.is_sound = CLOSED if age_us == NO_AGE_US else UNKNOWN, False
             return REFUTED if age_us == NO_AGE_US else DOUBTED
-    elif reduced.energized[bus].value and has_injection_ended(
-        terminal, reduced.buses[bus], readings, memory_mw[index:]
-    ):
-        bay.published, bay.is_sound = UNKNOWN, False
-        return DOUBTED
     return ACCEPTED
 
 
@@ -230,7 +315,7 @@ def _doubt_isolation(group: Group, scratch: Scratch, readings: Readings) -> bool
         reading = readings.quantities[row]
         if not is_passive or reading.value < LIVE_VOLTAGE_PU:
             continue
-        if reading.oldest_age_us + EVENT_SPREAD_US < get_change_age(group, readings.reports):
+        if reading.oldest_age_us + EVENT_SPREAD_US < get_change_age(group, scratch, readings.reports, component, OPEN):
             _doubt_openings(group, scratch, component, DOUBTED)
             is_found = True
     return is_found
@@ -250,7 +335,9 @@ def doubt_dead_stubs(group: Group, scratch: Scratch, readings: Readings, compone
             reading = readings.quantities[row]
             if reading.value >= LIVE_VOLTAGE_PU:
                 visits[node].first_count = 1
-            elif reading.oldest_age_us + EVENT_SPREAD_US < get_change_age(group, readings.reports):
+            elif reading.oldest_age_us + EVENT_SPREAD_US < get_change_age(
+                group, scratch, readings.reports, component, CLOSED
+            ):
                 visits[node].second_count, dead_count = 1, dead_count + 1
     if dead_count == 0:
         return False
@@ -270,7 +357,7 @@ def doubt_dead_stubs(group: Group, scratch: Scratch, readings: Readings, compone
 
 @compile_inline
 def judge_switches(
-    group: Group, scratch: Scratch, readings: Readings, reduced: StateTables, memory_mw: FloatArray
+    group: Group, scratch: Scratch, readings: Readings, reduced: StateTables, memory: RecordArray
 ) -> bool:
     """Set `verdicts`, and make the positions unknown that are not ACCEPTED. Return whether there is any.
 
@@ -282,7 +369,7 @@ def judge_switches(
     for index in range(len(group.terminals)):
         terminal, bay = group.terminals[index], bays[index]
         if terminal.kind == RESIDENT:
-            verdict = _judge_resident(group, scratch, index, readings, reduced, memory_mw)
+            verdict = _judge_resident(group, scratch, index, readings, reduced)
         else:
             row = reduced.breakers[terminal.breaker]
             is_reported = row.label == OBSERVED_LABEL or row.reason == _OVERRIDE_REASON
@@ -290,6 +377,14 @@ def judge_switches(
             is_trusted |= is_reported
             verdict = REFUTED if row.flags & CONFLICT else DOUBTED if row.reason == CONTRADICTED else WITHHELD
             group_verdict = DOUBTED if verdict > WITHHELD else group_verdict
+        if terminal.kind != BRANCH_END:
+            bus = group.sections[terminal.section].bus if terminal.kind == RESIDENT else terminal.bus
+            is_connected, is_live = bay.position != OPEN, reduced.energized[bus].value != 0
+            cells, record = reduced.buses[bus], memory[index]
+            if judge_injection(group, scratch, terminal, is_connected, is_live, cells, readings, record):
+                has_doubt = True
+                if is_connected and is_live:
+                    bay.published, bay.is_sound, verdict = UNKNOWN, False, max(verdict, DOUBTED)
         if not bay.is_sound and bay.position == OPEN:
             _doubt_openings(group, scratch, scratch.visits[terminal.node].component, verdict)
         elif not bay.is_sound and bay.position == CLOSED:
@@ -375,7 +470,10 @@ def write_assumption(target: RecordArray) -> None:
 def write_position(
     switch: RecordArray, report: RecordArray, position: int, verdict: int, has_flow: bool, age_us: int, row: RecordArray
 ) -> None:
-    """Write a switch's `row` of the state. `has_flow` says that a known flow passes through it, or would."""
+    """Write a switch's `row` of the state. `has_flow` says that a known flow passes through it, or would.
+
+    `age_us` is that of the evidence for an inferred position.
+    """
     row["last_report_time_us"], row["last_report_position"] = report["last_report_time_us"], report["sensor_position"]
     row["evidence"], row["evidence_age_us"], row["position"] = report["evidence"], report["evidence_age_us"], position
     is_reported = report["evidence"] in (FRESH, OVERRIDE)
@@ -386,7 +484,7 @@ def write_position(
         is_contradicted = verdict % INFERRED > WITHHELD or report["evidence"] == OVERRIDE
         row["position"], row["label"], row["reason"] = UNKNOWN, 0, CONTRADICTED if is_contradicted else _NO_EVIDENCE
         row["flags"], row["evidence_age_us"] = CONFLICT * has_conflict, NO_AGE_US
-    elif verdict >= INFERRED or (has_flow and position == CLOSED and not is_reported):
+    elif verdict >= INFERRED:
         row["label"], row["reason"], row["flags"] = INFERRED_LABEL, FROM_FLOWS, CONFLICT * has_conflict
         row["evidence_age_us"] = age_us
     elif is_assumed(switch, report):

@@ -14,7 +14,8 @@ from gridtwin.model.sensors import Sensors
 from gridtwin.model.system import System, get_gateway_areas
 from gridtwin.model.tables import invert_permutation, select_rows
 from gridtwin.topology import layout
-from gridtwin.topology.groups import SwitchGroups, find_areas
+from gridtwin.topology.graph import find_areas
+from gridtwin.topology.groups import SwitchGroups
 
 _COUPLER_KEY_START = 1 << 30
 """A satellite's coupler has this key plus its bus ID modulo this, so that its checkpoints outlast a model change."""

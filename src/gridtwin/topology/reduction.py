@@ -6,7 +6,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, ByteArray, FloatArray, RecordArray
+from gridtwin.arrays import BoolArray, ByteArray, RecordArray
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.frame import BREAKER_EVIDENCE_DTYPE, QUANTITY_DTYPE, Evidence, Frame, RejectionReason
 from gridtwin.model.grid import get_end_buses
@@ -29,22 +29,19 @@ from gridtwin.model.state import (
 from gridtwin.model.system import System
 from gridtwin.model.tables import find_rows
 from gridtwin.topology import contraction, frames, layout, states
-from gridtwin.topology.assumptions import withhold_assumed_isolations
-from gridtwin.topology.groups import SwitchGroups, localize_rows, map_bus_quantities, map_end_breakers
-from gridtwin.topology.positions import MIN_POWER_PU, Readings, StateTables
+from gridtwin.topology.graph import localize_rows, map_bus_quantities, map_end_breakers
+from gridtwin.topology.groups import SwitchGroups
+from gridtwin.topology.injections import InjectionMemory
+from gridtwin.topology.positions import MIN_POWER_PU, Readings, StateTables, get_tables
 from gridtwin.topology.reduced_system import RowMap, reduce_system
 from gridtwin.topology.warmup import warm_up_kernels
 
 _NO_ROWS = np.zeros(0, REJECTION_DTYPE)
 
 
-def _get_tables(state: State) -> StateTables:
-    return StateTables(*map(np.ascontiguousarray, (state.buses, state.energized, state.branches, state.breakers)))
-
-
 def split_tables(system: System, state: State, areas: range) -> Iterator[StateTables]:
     """Yield a view of each of `areas`, which `state` holds."""
-    partition, (buses, energized, branches, breakers) = system.partition, _get_tables(state)
+    partition, (buses, energized, branches, breakers) = system.partition, get_tables(state)
     starts = np.column_stack([partition.bus_start, partition.branch_start, partition.breaker_start])
     for start, stop in itertools.pairwise((starts[areas.start : areas.stop + 1] - starts[areas.start]).tolist()):
         bus_rows, branch_rows, breaker_rows = map(slice, start, stop)
@@ -55,7 +52,7 @@ class Reduction:
     """For one choice of expanded groups. It is not thread-safe."""
 
     def __init__(self, groups: SwitchGroups, is_expanded: BoolArray) -> None:
-        self.groups, self.is_expanded = groups, is_expanded
+        self.groups, self.is_expanded = groups, (is_expanded := is_expanded | groups.is_irreducible)
         self.is_unsettled = np.zeros(len(is_expanded), np.bool_)
         """The caller sets it for the expanded groups whose doubts the estimator has had no time to raise again."""
         self._reduced = reduce_system(groups, is_expanded)
@@ -64,7 +61,7 @@ class Reduction:
         self.bus_index = self._reduced.bus_index
         """For each bus of the whole system: the reduced bus that has its readings and equipment."""
         warm_up_kernels()  # It fixes the kernels' signatures, whichever arrays come first.
-        self._scratch = layout.create_scratch(groups.max_group_size)
+        self._scratch = layout.create_scratch(max(groups.max_group_size, groups.switchyards.max_group_size))
         self._min_power_mw = MIN_POWER_PU * self.system.grid.base_mva
         self._areas = self._create_area_tables()
 
@@ -123,7 +120,8 @@ class Reduction:
         """Return, for each breaker of the whole system's `area`, its row in the reduced area, or -1."""
         return self._areas[area].breaker_rows
 
-    def _read_frame(self, area: int, frame: Frame) -> Readings:
+    def _read_frame(self, area: int, frame: Frame, as_of_us: int = 0) -> tuple[Readings, ByteArray]:
+        """Also return, for each breaker, the position of its crew report or assumption if the estimate omits that."""
         tables = self._areas[area]
         lengths, expected = (
             (len(frame.quantities), len(frame.breakers)),
@@ -132,15 +130,17 @@ class Reduction:
         if lengths != expected:
             raise InvalidInputError(f"the frame of {area=} has {lengths} quantities and breakers; expected {expected}")
         reports = np.ascontiguousarray(frame.breakers, BREAKER_EVIDENCE_DTYPE)
+        quantities, omitted = np.ascontiguousarray(frame.quantities, QUANTITY_DTYPE), np.zeros(len(reports), np.uint8)
         # A crew report that does not apply still ends the assumption of the normal position.
-        if rows := [item.row for item in frame.reports or () if reports["evidence"][item.row] == Evidence.NONE]:
-            reports = reports.copy()
-            reports["evidence"][rows] = Evidence.EXPIRED
-        return Readings(np.ascontiguousarray(frame.quantities, QUANTITY_DTYPE), reports, self._min_power_mw)
+        if unapplied := [item for item in frame.reports or () if reports["evidence"][item.row] == Evidence.NONE]:
+            reports, rows = reports.copy(), [item.row for item in unapplied]
+            reports["evidence"][rows], omitted[rows] = Evidence.EXPIRED, [item.position for item in unapplied]
+        readings = Readings(quantities, reports, self._min_power_mw, as_of_us)
+        return self.groups.switchyards.omit_refuted_openings(area, self._scratch, readings, omitted), omitted
 
     def reduce_frame(self, area: int, frame: Frame, needs: ByteArray) -> Frame:
         """`needs` has an item for each group of the grid. Those of `area` are set to what the frame shows."""
-        readings, partition = self._read_frame(area, frame), self.system.partition
+        readings, partition = self._read_frame(area, frame)[0], self.system.partition
         quantities = np.zeros(partition.quantity_start[area + 1] - partition.quantity_start[area], QUANTITY_DTYPE)
         reports = np.zeros(partition.breaker_start[area + 1] - partition.breaker_start[area], BREAKER_EVIDENCE_DTYPE)
         area_needs, tables = needs[self.groups.group_start[area] :], self._areas[area]
@@ -158,12 +158,12 @@ class Reduction:
         frame: Frame | None,
         as_of_us: int,
         needs: ByteArray,
-        memory_mw: FloatArray,
+        memory: InjectionMemory,
         previous: State | None = None,
     ) -> State:
         """Return the state in the whole system's rows, and raise the area's items of `needs` to what it shows.
 
-        `memory_mw` has an item for each terminal of the grid: its last significant injection, or 0. It is updated.
+        It updates `memory`. `OutageReview` must complete the result.
         """
         if frame is None:
             return create_unknown_area_state(self.groups.system.partition, area)
@@ -174,26 +174,38 @@ class Reduction:
             np.zeros((len(tables.branch_rows), len(BRANCH_COLUMNS)), ANALOG_DTYPE),
             np.zeros(len(tables.breaker_rows), BREAKER_DTYPE),
         )
-        readings, area_needs = self._read_frame(area, frame), needs[self.groups.group_start[area] :]
-        is_unsettled = self.is_unsettled[self.groups.group_start[area] :]
+        (readings, omitted), start = self._read_frame(area, frame, as_of_us), self.groups.group_start[area]
+        settings = self._expand_settings(reduced.settings, needs)
+        memory.mark_lost_shunts(area, settings)
         states.expand_state(
-            tables, self._scratch, readings, _get_tables(reduced), whole, memory_mw, is_unsettled, area_needs
+            tables,
+            self._scratch,
+            readings,
+            get_tables(reduced),
+            whole,
+            memory.records,
+            self.is_unsettled[start:],
+            needs[start:],
         )
-        if (edges := self.groups.area_edges[area]) is not None:
-            start, stop = self.groups.system.partition.bus_start[area : area + 2]
-            withhold_assumed_isolations(edges, self.groups.has_load[start:stop], whole)
+        self.groups.switchyards.review_state(area, self._scratch, readings, frame, omitted, whole)
         earlier = _NO_ROWS if previous is None else previous.rejections
-        rejections = self._list_rejections(area, reduced.rejections, frame, whole.breakers, earlier, as_of_us)
-        return State(*whole, rejections, self._expand_settings(reduced.settings, needs))
+        return State(*whole, self._list_rejections(area, reduced.rejections, frame, whole, earlier, as_of_us), settings)
 
     def _list_rejections(
-        self, area: int, reduced: RecordArray, frame: Frame, breakers: RecordArray, previous: RecordArray, as_of_us: int
+        self,
+        area: int,
+        reduced: RecordArray,
+        frame: Frame,
+        whole_state: StateTables,
+        previous: RecordArray,
+        as_of_us: int,
     ) -> RecordArray:
         """Add to the `reduced` rejections those of the statuses of eliminated switches."""
         sensors, whole = self._reduced.sensors, self.groups.system
         rejections = _move_sensors(reduced, _invert_map(sensors, reduced["sensor_index"]), is_indexed=False)
+        rejections = self.groups.switchyards.remove_unfounded_rejections(area, rejections, whole_state.branches)
         is_listed = sensors.targets[frame.excluded["sensor_index"]] < 0
-        rows = np.flatnonzero(breakers["flags"] & ValueFlag.CONFLICT.value)
+        rows = np.flatnonzero(whole_state.breakers["flags"] & ValueFlag.CONFLICT.value)
         if not len(rows) and not is_listed.any():
             return rejections
         excluded = frame.excluded[is_listed & (frame.excluded["reason"] != RejectionReason.SUPERSEDED)]
@@ -258,8 +270,9 @@ class ReductionCache:
         if self._compact is None or self._compact.groups.system.content_hash != system.content_hash:
             groups = SwitchGroups(system)
             self._compact, self._latest = Reduction(groups, np.zeros(len(groups.groups), np.bool_)), None
-        if is_expanded is None or not is_expanded.any():
+        if is_expanded is None or not (is_expanded & ~self._compact.is_expanded).any():
             return self._compact
+        is_expanded = is_expanded | self._compact.is_expanded
         if self._latest is None or not np.array_equal(self._latest.is_expanded, is_expanded):
             self._latest = None  # The next one can then reuse its memory.
             self._latest = Reduction(self._compact.groups, is_expanded)

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, ByteArray, FloatArray
+from gridtwin.arrays import BoolArray, ByteArray, RecordArray
 from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline
 from gridtwin.model.gateways import MAX_LATENESS_US
 from gridtwin.model.state import Reason
@@ -28,6 +28,7 @@ from gridtwin.topology.flows import sum_outflows, write_switch_flow
 from gridtwin.topology.frames import MAX_VOLTAGE_SPREAD_PU, get_voltage_age, measure_voltage_spread
 from gridtwin.topology.layout import (
     CLOSED,
+    INFERRED,
     OPEN,
     RESIDENT,
     AreaTables,
@@ -40,7 +41,6 @@ from gridtwin.topology.nodes import (
     invalidate_joinable_sections,
     mark_borders,
     validate_sections,
-    withhold_assumed_outages,
     withhold_reported_outages,
     write_nodes,
 )
@@ -49,6 +49,7 @@ from gridtwin.topology.positions import (
     Readings,
     StateTables,
     get_evidence_age,
+    get_flow_age,
     infer_positions,
     is_significant,
     judge_switches,
@@ -75,7 +76,7 @@ def _is_opening_checked(group: Group, scratch: Scratch, index: int, reduced: Sta
 
 @compile_inline
 def _expand_group(
-    group: Group, scratch: Scratch, readings: Readings, reduced: StateTables, state: StateTables, memory_mw: FloatArray
+    group: Group, scratch: Scratch, readings: Readings, reduced: StateTables, state: StateTables, memory: RecordArray
 ) -> int:
     reports = readings.reports
     unknown_count = read_positions(group, scratch, reports)
@@ -83,7 +84,7 @@ def _expand_group(
     for index in range(len(group.sections)):
         spread = measure_voltage_spread(group, scratch, index, readings.quantities)
         scratch.mains[index].is_disputed = spread > MAX_VOLTAGE_SPREAD_PU
-    has_doubt = judge_switches(group, scratch, readings, reduced, memory_mw)
+    has_doubt = judge_switches(group, scratch, readings, reduced, memory)
     if has_doubt or unknown_count:
         infer_positions(group, scratch)
         choose_mains(group, scratch)
@@ -93,7 +94,6 @@ def _expand_group(
     mark_borders(group, scratch)
     age_us = get_evidence_age(group, reduced)
     need = write_nodes(group, scratch, readings, reduced, state, age_us)
-    withhold_assumed_outages(group, scratch, reports, state)
     is_reported_dead = False
     for section in group.sections:
         is_reported_dead |= reduced.energized[section.bus].reason == REPORTED_DEAD
@@ -108,8 +108,9 @@ def _expand_group(
         else:
             has_flow = is_significant(state.branches[switch.branch, 0], readings.min_power_mw)
             has_flow = has_flow or is_significant(state.branches[switch.branch, 1], readings.min_power_mw)
-        row = state.breakers[switch.breaker]
-        write_position(switch, reports[switch.breaker], position, scratch.verdicts[index], has_flow, age_us, row)
+        row, verdict = state.breakers[switch.breaker], scratch.verdicts[index]
+        flow_age_us = max(age_us, get_flow_age(group, readings)) if verdict >= INFERRED else age_us
+        write_position(switch, reports[switch.breaker], position, verdict, has_flow, flow_age_us, row)
         has_report |= row.label == OBSERVED or row.reason == CONTRADICTED
         has_closing |= row.last_report_position == CLOSED or switch.is_manual
     mark_unchecked_values(group, scratch, reduced, state, readings.min_power_mw, age_us)
@@ -147,11 +148,11 @@ def expand_state(
     readings: Readings,
     reduced: StateTables,
     state: StateTables,
-    memory_mw: FloatArray,
+    memory: RecordArray,
     is_unsettled: BoolArray,
     needs: ByteArray,
 ) -> None:
-    """Fill `state`, and raise each group's item of `needs`. `memory_mw` has an item for each of `tables.terminals`.
+    """Fill `state`, and raise each group's item of `needs`. `memory` has an item for each of `tables.terminals`.
 
     The switches of an expanded group that `is_unsettled` are doubted.
     """
@@ -167,11 +168,11 @@ def expand_state(
                 write_assumption(state.breakers[row])
     for index in range(len(tables.groups)):
         group, row = get_group(tables, index), tables.groups[index]
-        memory = memory_mw[row.terminal_start :]
+        records = memory[row.terminal_start :]
         if row.is_expanded:
             need = _SUSPECT * review_expanded_group(
-                group, scratch, readings, reduced, state, memory, is_unsettled[index]
+                group, scratch, readings, reduced, state, records, is_unsettled[index]
             )
         else:
-            need = _expand_group(group, scratch, readings, reduced, state, memory)
+            need = _expand_group(group, scratch, readings, reduced, state, records)
         needs[index] = max(needs[index], need)
