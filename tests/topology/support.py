@@ -9,6 +9,7 @@ import numpy as np
 from gridtwin.estimation.boundary.exchange import create_memory_exchanges
 from gridtwin.estimation.boundary.placement import assign_areas
 from gridtwin.model.assembly import build_system
+from gridtwin.model.graph import find_components
 from gridtwin.model.grid import get_end_buses
 from gridtwin.model.importers.switches import add_manual_points
 from gridtwin.model.sensors import Position, SensorKind
@@ -84,6 +85,30 @@ def find_loaded_coupler(system):
     return next(
         row for row in couplers if create_switched_case(system, [row]).is_energized.sum() == len(system.grid.buses)
     )
+
+
+def list_loaded_transfer(system, coupler):
+    """Return the open and the closed selector of the bay whose transfer changes the flow of `coupler` most."""
+    ends, flow_mw = get_end_buses(system.grid), np.abs(create_case(system).branch_truth[:, 0])
+    level = find_components(len(system.grid.buses), *ends[system.grid.branches.switch_kind > 0].T)[1][ends[:, 0]]
+    pairs = (pair for pair in BayFinder(system.grid).list_transfers() if level[pair[0]] == level[coupler])
+    return list(max(pairs, key=lambda pair: flow_mw[pair[1]]))
+
+
+def list_bay_switches(system, node):
+    """Return the breaker of the bay that ends at `node`, and its closed disconnector."""
+    (breaker,), branches = BayFinder(system.grid).list_breakers(node), system.grid.branches
+    return breaker, int(
+        np.argmax((branches.to_bus_index == branches.from_bus_index[breaker]) & branches.is_from_closed)
+    )
+
+
+def find_feeder(system):
+    """Return the node of the largest metered load below 40 MW, its breaker and its closed disconnector."""
+    load_mw, sensors = system.grid.buses.load_p_mw, system.sensors
+    is_metered = np.isin(np.arange(len(load_mw)), sensors.element_index[sensors.kind == SensorKind.P_INJECTION_MW])
+    node = int(np.argmax(load_mw * is_metered * (load_mw < 40)))
+    return node, *list_bay_switches(system, node)
 
 
 def assert_no_false_value(case, state):

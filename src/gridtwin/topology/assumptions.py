@@ -254,13 +254,10 @@ def review_switchyards(
     `readings` are those of the estimate, which lack the `omitted` positions of `frame_reports` or of assumptions.
     """
     for group_index in range(len(tables.groups)):
-        group, has_manual_point = get_group(tables, group_index), False
-        for switch in group.switches:
-            has_manual_point |= switch.is_manual
-        if has_manual_point:
-            _review_openings(group, scratch, readings, omitted, state)
-            _review_closings(group, scratch, readings, omitted, state)
-            _flag_assumed_supplies(group, scratch, readings, state)
+        group = get_group(tables, group_index)
+        _review_openings(group, scratch, readings, omitted, state)
+        _review_closings(group, scratch, readings, omitted, state)
+        _flag_assumed_supplies(group, scratch, readings, state)
         for switch in group.switches:
             row = state.breakers[switch.breaker]
             if frame_reports[switch.breaker].evidence == OVERRIDE and omitted[switch.breaker] != UNKNOWN:
