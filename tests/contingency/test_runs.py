@@ -5,11 +5,16 @@ import dataclasses
 import msgspec
 import pytest
 
-from gridtwin.alarms.contingencies import MAX_ACTIVE_COUNT
 from gridtwin.alarms.table import AlarmTable, Change, Checkpoint
 from gridtwin.api.contingency_alarms import describe_conditions
 from gridtwin.errors import UnavailableError
-from gridtwin.protocol.contingencies import BaseCaseSummary, Contingency, ContingencyRequest, OutageViolation
+from gridtwin.protocol.contingencies import (
+    MAX_ALARM_COUNT,
+    BaseCaseSummary,
+    Contingency,
+    ContingencyRequest,
+    OutageViolation,
+)
 from gridtwin.whatif.contingencies.messages import Page, RunUpdate
 from gridtwin.whatif.contingencies.runs import MAX_OPEN_RUN_COUNT, SHARE_SIZE, RunTable
 
@@ -105,7 +110,19 @@ def test_a_node_that_could_not_prepare_a_run_continues_it_with_the_shares_of_a_p
         solve_share(failed)
     report = describe_run(failed.finished)
     assert (report.cannot_answer, report.outage_count) == (None, SHARE_COUNT * SHARE_SIZE)
-    assert report.verdict == "incomplete"
+    assert (report.verdict, report.finished_count, report.warnings) == ("secure", SHARE_COUNT * SHARE_SIZE, [])
+
+
+def test_a_failed_share_does_not_spread_and_is_replaced_by_the_result_of_a_peer():
+    failed, healthy = start_table(10), start_table(10)
+    solve_share(failed, error="the process exited")
+    while failed.running:
+        solve_share(failed)
+    exchange_shares(healthy, failed)
+    assert solve_share(healthy) == 0
+    exchange_shares(failed, healthy)
+    assert describe_run(failed.finished) == describe_run(healthy.finished)
+    assert describe_run(failed.finished).verdict == "secure"
 
 
 def test_a_solved_share_replaces_the_failure_of_a_peer():
@@ -208,7 +225,7 @@ def test_the_limit_on_violation_alarms_leaves_room_for_an_outage_without_a_solut
     runs = AlarmedRuns(small_system)
     outage, collapsing, *others = small_system.grid.branches.id.tolist()
     rows = [create_overload_row(outage, *others)]
-    assert len(runs.apply_rows(rows)) == MAX_ACTIVE_COUNT < len(others)
+    assert len(runs.apply_rows(rows)) == MAX_ALARM_COUNT < len(others)
     assert collapsing in runs.apply_rows([*rows, create_row(collapsing, "no_solution")])
 
 

@@ -242,3 +242,14 @@ def test_emergency_rating_is_the_temporary_limit_that_may_last_longest(tmp_path)
     branches = read_model(save_network(network, tmp_path, ".xiidm")).grid.branches
     current_a = np.array([branches.rating_mva, branches.emergency_rating_mva])[:, :4] / (3**0.5 * 0.110)
     np.testing.assert_allclose(current_a, [[500, 500, 500, np.nan], [700, np.nan, 600, np.nan]])
+
+
+def test_a_tap_changer_with_negative_positions_has_the_ratio_of_each(tmp_path):
+    network, positions = pypowsybl.network.create_ieee14(), np.arange(-8, 9)
+    transformer_id = network.get_2_windings_transformers().index[0]
+    changers = pd.DataFrame({"tap": -3, "low_tap": -8, "regulating": False, "oltc": False}, [transformer_id])
+    steps = pd.DataFrame({"rho": 1 + positions / 100, **dict.fromkeys("rxgb", 0.0)}, [transformer_id] * len(positions))
+    network.create_ratio_tap_changers(changers.rename_axis("id"), steps.rename_axis("id"))
+    taps = read_model(save_network(network, tmp_path, ".xiidm")).grid.taps
+    assert (taps.position.tolist(), taps.position[taps.is_initial].tolist()) == (positions.tolist(), [-3])
+    np.testing.assert_allclose(taps.ratio[8] / taps.ratio, 1 + positions / 100)

@@ -10,13 +10,7 @@ from gridtwin.alarms.elements import Elements, IntegerColumn
 from gridtwin.alarms.tracker import REMOVED_ELEMENT_ID
 from gridtwin.arrays import Int64Array
 from gridtwin.protocol.alarms import Condition, Priority
-from gridtwin.protocol.contingencies import Contingency, ContingencyRun, OutageViolation
-
-MAX_ACTIVE_COUNT = 100
-"""Of each priority. Alarms about what may happen must not bury those about what has happened."""
-LOADING_DEADBAND_PERCENT = 2.0
-VOLTAGE_DEADBAND_PU = 0.005
-"""An alarm is raised this far beyond the limit, and ends within it. A run lists no value within the limit."""
+from gridtwin.protocol.contingencies import MAX_ALARM_COUNT, Contingency, ContingencyRun
 
 
 class _Risk(NamedTuple):
@@ -29,11 +23,6 @@ class _Risk(NamedTuple):
     row: Contingency
 
 
-def _is_beyond_limit(violation: OutageViolation, value: float, has_deadband: bool = False) -> bool:
-    deadband = has_deadband * (LOADING_DEADBAND_PERCENT if violation.kind == "overload" else VOLTAGE_DEADBAND_PU)
-    return (violation.limit - value if violation.kind == "under_voltage" else value - violation.limit) > deadband
-
-
 def _list_risks(run: ContingencyRun, generator_bus_ids: dict[int, int]) -> Iterator[_Risk]:
     for row in run.contingencies:
         if row.finding == "no_solution" and row.kind == "branch":
@@ -41,12 +30,9 @@ def _list_risks(run: ContingencyRun, generator_bus_ids: dict[int, int]) -> Itera
         elif row.finding == "no_solution":
             yield _Risk("bus", generator_bus_ids[row.id], "no_solution", "medium", True, row)
         for item in row.violations if row.finding == "limit" else ():
-            if _is_beyond_limit(item, item.value):
-                # An element that is beyond its limit already has an alarm of its own.
-                is_raised = _is_beyond_limit(item, item.value, True) and not _is_beyond_limit(item, item.base_value)
-                yield _Risk(
-                    "branch" if item.kind == "overload" else "bus", item.element_id, item.kind, "low", is_raised, row
-                )
+            if item.is_beyond_limit(item.value):
+                element_kind = "branch" if item.kind == "overload" else "bus"
+                yield _Risk(element_kind, item.element_id, item.kind, "low", item.raises_alarm(), row)
 
 
 def _get_group(row: Contingency) -> str:
@@ -57,7 +43,7 @@ def _has_unlisted_violations(row: Contingency) -> bool:
     """Return whether the outage may take an element beyond its limit although the row does not list it."""
     is_truncated = row.violation_count > len(row.violations)
     return row.finding == "no_solution" or (
-        is_truncated and _is_beyond_limit(row.violations[-1], row.violations[-1].value)
+        is_truncated and row.violations[-1].is_beyond_limit(row.violations[-1].value)
     )
 
 
@@ -164,6 +150,6 @@ class ContingencyConditions:
         changes = [item for item in changes if item != active[item.key]]
         for condition in found.values():
             active_counts[condition.priority] += 1
-            if active_counts[condition.priority] <= MAX_ACTIVE_COUNT:
+            if active_counts[condition.priority] <= MAX_ALARM_COUNT:
                 changes.append(condition)
         return changes

@@ -46,7 +46,7 @@ class ChangeWarnings:
         if breaker_ids:
             names = ", ".join(breaker_ids[:MAX_LISTED_BREAKER_COUNT])
             warnings.append(
-                "The topology has changed since the version, or differs from what was assumed, "
-                f"at {len(breaker_ids)} breakers, such as {names}."
+                "The topology has changed since the version, differs from what was assumed, or is no longer known, "
+                f"at {len(breaker_ids)} breakers, units, taps or shunts, such as {names}."
             )
         return warnings

@@ -89,9 +89,13 @@ class ContingencyAlarms:
             return
         row_count, version = run.finding_counts["no_solution"] + run.finding_counts["limit"], run.version
         if row_count or has_alarms:
-            page = Page(0, min(row_count, MAX_PAGE_ROW_COUNT))
-            run = (await services.contingencies.get_status(page, is_for_person=False)).finished
-            if run is None or run.version != version or await self._is_upgrading():
+            for offset in range(0, row_count, MAX_PAGE_ROW_COUNT):
+                page = Page(offset, min(row_count - offset, MAX_PAGE_ROW_COUNT))
+                part = (await services.contingencies.get_status(page, is_for_person=False)).finished
+                if part is None or (part.version, part.finished_count) != (version, run.finished_count):
+                    return
+                run.contingencies += part.contingencies
+            if await self._is_upgrading():
                 return
             conditions, finished = await self._load_conditions(await services.reader.get_manifest(version)), run
             await services.alarms.store.commit_alarms(

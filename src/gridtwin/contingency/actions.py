@@ -7,8 +7,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from gridtwin.arrays import BoolArray
 from gridtwin.errors import InvalidInputError, NotFoundError
-from gridtwin.model.grid import Branches, Generators
+from gridtwin.model.grid import Branches, BranchKind, Generators, get_end_buses, list_equipment_ends
 from gridtwin.model.system import System
 from gridtwin.protocol.what_if import Action
 
@@ -21,7 +22,14 @@ class Outage:
     bus_indices: list[int] = field(default_factory=list)
 
     def list_branches(self) -> list[int]:
-        return [branch for branch, _ in self.end_positions]
+        return list(dict.fromkeys(branch for branch, _ in self.end_positions))
+
+    def apply_positions(self, is_closed: BoolArray) -> BoolArray:
+        """Return a copy of `is_closed`, of shape (2, branch_count), with the positions afterwards."""
+        is_closed = is_closed.copy()
+        for (branch, side), is_end_closed in self.end_positions.items():
+            is_closed[side, branch] = is_end_closed
+        return is_closed
 
 
 class ActionResolver:
@@ -38,8 +46,7 @@ class ActionResolver:
                 row = self._find_breaker(action)
                 ends = [(int(breakers.branch_index[row]), int(breakers.side[row]))]
             elif action.type == "lose_branch":
-                row = _find_element(grid.branches, action)
-                ends = [(row, 0), (row, 1)]
+                ends = list_equipment_ends(grid, self.find_branch(action))
             elif action.type == "lose_generator":
                 outage.generator_indices.append(_find_element(grid.generators, action))
             else:
@@ -55,6 +62,24 @@ class ActionResolver:
                     raise InvalidInputError(f"{action.type} id={action.id!r} contradicts an earlier action")
         return outage
 
+    def find_branch(self, action: Action) -> int:
+        """The source ID of a three-winding transformer or a tie line gives its first branch."""
+        grid = self._system.grid
+        try:
+            return _find_element(grid.branches, action)
+        except NotFoundError:
+            points = np.flatnonzero(grid.buses.is_inner_point)
+            ids = np.array([text.rpartition(b"/")[0] for text in grid.buses.source_id[points].tolist()], np.bytes_)
+            if action.id == "":
+                raise
+            return int(np.argmax((get_end_buses(grid) == points[_find_row(ids, action)]).any(axis=1)))
+
+    def is_end_linked(self, branch: int, side: int) -> bool:
+        """Return whether the end closes with the other one: a switch is one device, although each end has a status."""
+        branches, breakers = self._system.grid.branches, self._system.breakers
+        has_breaker = ((breakers.branch_index == branch) & (breakers.side == side)).any()
+        return bool(branches.switch_kind[branch] or (branches.kind[branch] == BranchKind.COUPLER and not has_breaker))
+
     def _find_breaker(self, action: Action) -> int:
         """A breaker's ID prevails over a switch's source ID."""
         branches, rows = self._system.grid.branches, self._system.breakers.branch_index
@@ -67,8 +92,13 @@ class ActionResolver:
 
 
 def _find_element(table: Branches | Generators, action: Action) -> int:
-    is_number = str(action.id).removeprefix("-").isdecimal()
-    return _find_row(table.id if is_number or not action.id else table.source_id, action)
+    """An ID prevails over a source ID of the same digits."""
+    try:
+        return _find_row(table.id, action)
+    except NotFoundError:
+        if action.id == "":
+            raise
+        return _find_row(table.source_id, action)
 
 
 def _find_row(ids: NDArray[Any], action: Action) -> int:

@@ -6,7 +6,7 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray
 from gridtwin.contingency.cascade import BaseCase, Outcome
-from gridtwin.contingency.case import Assumptions
+from gridtwin.contingency.case import Assumptions, Case
 from gridtwin.contingency.equilibrium import expand_neighbourhood, get_branch_ends
 from gridtwin.model.graph import find_group_maxima
 
@@ -35,6 +35,12 @@ class Relevance:
     """The lost or separated ones whose output is assumed."""
 
 
+def find_neighbours(case: Case, is_member: BoolArray) -> BoolArray:
+    """Add the buses within one closed branch. A closed coupler is no distance."""
+    node = case.network.structure.bus_node
+    return np.isin(node, node[expand_neighbourhood(case, np.isin(node, node[is_member]), 1)])
+
+
 def find_lost_units(base: BaseCase, outcome: Outcome) -> BoolArray:
     """Return the generators that trip, are de-energized, or leave the part of their island that has most load."""
     case, island = base.case, outcome.solution.island_index
@@ -57,7 +63,7 @@ def find_assumed_outputs(base: BaseCase, assumed: Assumptions) -> BoolArray:
 def find_relevant_inputs(base: BaseCase, outcome: Outcome, assumed: Assumptions, is_target: BoolArray) -> Relevance:
     """`is_target` marks the buses that the actions touch."""
     case, solution, bus = base.case, outcome.solution, base.case.generators.bus_index
-    is_near = expand_neighbourhood(case, outcome.is_affected | is_target, 1)
+    is_near = find_neighbours(case, outcome.is_affected | is_target)
     # A bus that is restored and then lost again is affected, and its assumed load is part of the loss.
     is_supplied = base.solution.is_energized | outcome.is_affected
     is_unknown = np.pad(~assumed.units.is_known, (0, len(bus) - len(assumed.units.is_known)))

@@ -3,7 +3,7 @@
 An `*_id` is the user's identifier; an `*_index` is a row number. Values named `*_pu` are per unit on `Grid.base_mva`.
 """
 
-from dataclasses import dataclass, field
+from dataclasses import MISSING, dataclass, field, fields
 from enum import IntEnum
 from typing import Any
 
@@ -93,9 +93,11 @@ class Buses:
     """The identifier in a file whose identifiers are texts."""
     is_boundary: BoolArray = field(default_factory=create_undeclared_flags)
     """True where the load stands for a neighbouring grid, which can energize the bus whatever its schedule."""
+    is_inner_point: BoolArray = field(default_factory=create_undeclared_flags)
+    """True at a star point, and in the middle of a tie line. The branches there are one piece of equipment."""
 
     def __post_init__(self) -> None:
-        for name in ("source_id", "is_boundary"):
+        for name in ("source_id", "is_boundary", "is_inner_point"):
             expand_undeclared_column(self, name, len(self))
 
     def __len__(self) -> int:
@@ -137,10 +139,14 @@ class Branches:
     source_id: TextArray = field(default_factory=create_undeclared_texts)
     emergency_rating_mva: FloatArray = field(default_factory=create_undeclared_column)
     """The limit after a contingency, for the same quantity as `rating_mva`. NaN unless it is higher than that."""
+    from_switch_kind: ByteArray = field(default_factory=create_undeclared_codes)
+    """With the next: the SwitchKind of the device at that end, where the branch has no `switch_kind`."""
+    to_switch_kind: ByteArray = field(default_factory=create_undeclared_codes)
 
     def __post_init__(self) -> None:
-        for name in ("rating_voltage_pu", "to_rating_voltage_pu", "switch_kind", "source_id", "emergency_rating_mva"):
-            expand_undeclared_column(self, name, len(self))
+        for column in fields(self):
+            if column.default_factory is not MISSING:
+                expand_undeclared_column(self, column.name, len(self))
 
     def __len__(self) -> int:
         return len(self.id)
@@ -353,6 +359,19 @@ def find_source_buses(grid: Grid, is_unit_available: BoolArray | None = None) ->
 def get_end_buses(grid: Grid) -> IndexArray:
     """Return each branch's bus indices, with shape (branch_count, 2), by Side."""
     return np.column_stack([grid.branches.from_bus_index, grid.branches.to_bus_index])
+
+
+def get_end_switch_kinds(branches: Branches) -> ByteArray:
+    """Return the SwitchKind of the device that opens each end, with shape (2, branch_count)."""
+    return np.maximum(branches.switch_kind, np.stack([branches.from_switch_kind, branches.to_switch_kind]))
+
+
+def list_equipment_ends(grid: Grid, branch: int) -> list[tuple[int, int]]:
+    """Return the (branch index, side) of each terminal of the equipment to which `branch` belongs."""
+    ends = grid.branches.from_bus_index, grid.branches.to_bus_index
+    points = [column[branch] for column in ends if grid.buses.is_inner_point[column[branch]]]
+    rows = np.flatnonzero(np.isin(ends[0], points) | np.isin(ends[1], points)).tolist() if points else [branch]
+    return [(row, side) for row in rows for side in (0, 1) if ends[side][row] not in points]
 
 
 def get_emergency_ratings(branches: Branches) -> FloatArray:

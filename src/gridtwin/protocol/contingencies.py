@@ -10,6 +10,11 @@ from gridtwin.protocol.what_if import Action, ElementId, LimitViolation
 MAX_LISTED_OUTAGE_COUNT = 2000
 MAX_PAGE_ROW_COUNT = 2000
 STALE_AFTER_S = 900
+MAX_ALARM_COUNT = 100
+"""Of each priority. Alarms about what may happen must not bury those about what has happened."""
+LOADING_DEADBAND_PERCENT = 2.0
+VOLTAGE_DEADBAND_PU = 0.005
+"""An alarm is raised this far beyond the limit, and ends within it. A run lists no value within the limit."""
 
 ElementKind = Literal["branch", "generator"]
 Finding = Literal["no_solution", "limit", "normal_rating", "lost_load"]
@@ -45,6 +50,14 @@ class OutageViolation(msgspec.Struct, gc=False):
     base_value: float
     """Before the outage."""
 
+    def is_beyond_limit(self, value: float, has_deadband: bool = False) -> bool:
+        deadband = has_deadband * (LOADING_DEADBAND_PERCENT if self.kind == "overload" else VOLTAGE_DEADBAND_PU)
+        return (self.limit - value if self.kind == "under_voltage" else value - self.limit) > deadband
+
+    def raises_alarm(self) -> bool:
+        """An element that is beyond its limit already has an alarm of its own."""
+        return self.is_beyond_limit(self.value, has_deadband=True) and not self.is_beyond_limit(self.base_value)
+
 
 class Contingency(msgspec.Struct, gc=False):
     """The simulated steady state after one outage, before any relay acts."""
@@ -67,7 +80,7 @@ class Contingency(msgspec.Struct, gc=False):
     violations: list[OutageViolation]
     """Those that are new or worse than in the base case, the worst first."""
     violation_count: int
-    """A cluster lists only the first 20."""
+    """A cluster lists only the first 20, and further ones that raise an alarm."""
     has_assumed_inputs: bool
     """The outage or one of its violations lies within one branch of an input that the version does not know."""
     is_new: bool = False

@@ -68,7 +68,7 @@ class WhatIfProgress(msgspec.Struct):
 
 
 class ListSwitchedBreakers(msgspec.Struct):
-    """Answered with the IDs of the breakers whose known position differs between `version` and the latest."""
+    """Answered with the names of the breakers and other devices that differ between `version` and the latest."""
 
     version: int
 

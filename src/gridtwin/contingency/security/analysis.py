@@ -12,15 +12,15 @@ from gridtwin.arrays import BoolArray, FloatArray, IndexArray
 from gridtwin.contingency.actions import Outage
 from gridtwin.contingency.cascade import BaseCase, Outcome, run_cascade
 from gridtwin.contingency.equilibrium import find_sources
-from gridtwin.contingency.islands import find_separated_buses
+from gridtwin.contingency.islands import label_islands
 from gridtwin.contingency.outcome_report import compute_lost_outputs
 from gridtwin.contingency.security.batch_solver import BatchSolver, OutageState
 from gridtwin.contingency.security.lanes import LANE_COUNT
 from gridtwin.contingency.security.passes import OVER_VOLTAGE, OVERLOAD, UNDER_VOLTAGE
 from gridtwin.contingency.violations import compute_loadings, compute_thresholds
 from gridtwin.model.generation import POWER_RESOLUTION_PU
-from gridtwin.model.grid import get_emergency_ratings
-from gridtwin.protocol.contingencies import Contingency, Finding, OutageViolation
+from gridtwin.model.grid import get_emergency_ratings, list_equipment_ends
+from gridtwin.protocol.contingencies import MAX_ALARM_COUNT, Contingency, Finding, OutageViolation
 
 
 def list_outages(base: BaseCase) -> IndexArray:
@@ -42,6 +42,13 @@ def list_outages(base: BaseCase) -> IndexArray:
     return numbers[order].astype(np.int32)
 
 
+def _select_violations(violations: list[OutageViolation], max_count: int | None) -> list[OutageViolation]:
+    """Return the first `max_count`, and as many of the others as can raise an alarm."""
+    if max_count is None:
+        return violations
+    return violations[:max_count] + [item for item in violations[max_count:] if item.raises_alarm()][:MAX_ALARM_COUNT]
+
+
 class SecurityAnalysis:
     """`is_assumed` marks the buses near an unknown input, and `is_unit_assumed` the generators that are one."""
 
@@ -51,6 +58,9 @@ class SecurityAnalysis:
         self._outage_bus = np.r_[grid.branches.from_bus_index, generator_bus]
         self._outage_ids = np.r_[grid.branches.id, base.case.generators.id]
         is_branch_assumed = is_assumed[grid.branches.from_bus_index] | is_assumed[grid.branches.to_bus_index]
+        has_inner_point = grid.buses.is_inner_point[base.case.network.ends].any(axis=0)
+        self._has_inner_point = np.pad(has_inner_point, (0, len(generator_bus)))
+        """Such an outage opens several branches, which the batch solver cannot."""
         self._is_outage_assumed = np.r_[is_branch_assumed, is_assumed[generator_bus] | is_unit_assumed]
         emergency_percent = 100 * get_emergency_ratings(grid.branches) / grid.branches.rating_mva
         loading_percent, voltage_pu = compute_loadings(base, base.solution, base.flow_mva), base.solution.magnitude_pu
@@ -76,28 +86,35 @@ class SecurityAnalysis:
             members = list(group)
             for start in range(0, len(members), LANE_COUNT):
                 batch = members[start : start + LANE_COUNT]
-                branches = [number if number < count else -1 for number in batch]
-                generators = [max(number - count, -1) for number in batch]
-                states = self._solver.solve_outages(self._outage_bus[batch[0]], branches, generators)
-                for number, state in zip(batch, states, strict=True):
-                    yield number, state or self.solve_as_what_if(number)
+                singles = [number for number in batch if not self._has_inner_point[number]]
+                branches = [number if number < count else -1 for number in singles]
+                generators = [max(number - count, -1) for number in singles]
+                solved = self._solver.solve_outages(self._outage_bus[batch[0]], branches, generators) if singles else []
+                states = dict(zip(singles, solved, strict=True))
+                for number in batch:
+                    yield number, states.get(number) or self.solve_as_what_if(number)
 
     def _run_first_step(self, number: int) -> Outcome:
         """A separated part runs on only if it has load and a solution. Otherwise it is lost, whatever the rest does."""
         base, network = self.base, self.base.case.network
         if number >= self._branch_count:
             return next(run_cascade(base, Outage(generator_indices=[number - self._branch_count])))
-        ends, is_conducting = {(number, 0): False, (number, 1): False}, network.is_conducting.copy()
-        is_conducting[number] = False
-        buses = find_separated_buses(network.bus_graph, is_conducting, number)
-        suppliers = base.case.generators.bus_index[find_sources(base.case) & base.case.can_supply_island]
-        suppliers = suppliers[network.bus_island[suppliers] == network.bus_island[self._outage_bus[number]]]
-        may_stop = network.is_conducting[number] and len(buses) > 0 and not np.isin(suppliers, buses).all()
-        if not may_stop or base.case.compute_bus_loads()[buses].any():
-            outcome = next(run_cascade(base, Outage(ends)))
-            if not (may_stop and outcome.has_collapsed[0]):
-                return outcome
-        return next(run_cascade(base, Outage(ends, bus_indices=buses.tolist())))
+        outage = Outage(dict.fromkeys(list_equipment_ends(base.case.grid, number), False))
+        rows, is_conducting = outage.list_branches(), network.is_conducting.copy()
+        is_conducting[rows] = False
+        island = label_islands(len(network.bus_island), network.ends, is_conducting)
+        parts = np.unique(island[network.ends[:, rows][:, network.is_conducting[rows]]])
+        supplied = island[base.case.generators.bus_index[find_sources(base.case) & base.case.can_supply_island]]
+        # Of the parts that have a supplier, the largest always runs on.
+        parts = parts[np.isin(parts, supplied)]
+        parts = parts[np.argsort(-np.bincount(island)[parts], kind="stable")[1:]]
+        has_load = np.bincount(island, base.case.compute_bus_loads())[parts] > 0
+        outage.bus_indices = np.flatnonzero(np.isin(island, parts[~has_load])).tolist()
+        outcome = next(run_cascade(base, outage))
+        if not (has_load.any() and outcome.has_collapsed[0]):
+            return outcome
+        outage.bus_indices = np.flatnonzero(np.isin(island, parts)).tolist()
+        return next(run_cascade(base, outage))
 
     def solve_as_what_if(self, number: int) -> OutageState:
         """Take the first step of the outage's cascade, which has every rule and a full Newton method."""
@@ -166,7 +183,7 @@ class SecurityAnalysis:
             round(state.lost_generation_mw, 3),
             finding,
             round(severity, 3),
-            [item for _, item in ranked[:max_violation_count]],
+            _select_violations([item for _, item in ranked], max_violation_count),
             len(ranked),
             is_assumed,
         )

@@ -9,10 +9,11 @@ from gridtwin.arrays import BoolArray, IndexArray
 from gridtwin.contingency.actions import ActionResolver, Outage
 from gridtwin.contingency.cascade import BaseCase, solve_base_case
 from gridtwin.contingency.case import FINE_TOLERANCE_SCALE, Case, build_case, get_published_flows
-from gridtwin.contingency.equilibrium import Relief, expand_neighbourhood, find_equilibrium, solve_case
+from gridtwin.contingency.departures import find_departing_buses
+from gridtwin.contingency.equilibrium import Relief, find_equilibrium, solve_case
 from gridtwin.contingency.merging import MergedVersion, merge_nodes
 from gridtwin.contingency.outcome_report import MAX_NAMED_COUNT
-from gridtwin.contingency.relevance import find_assumed_outputs
+from gridtwin.contingency.relevance import find_assumed_outputs, find_neighbours
 from gridtwin.contingency.security.analysis import SecurityAnalysis, list_outages
 from gridtwin.contingency.setpoints import restore_limited_setpoints
 from gridtwin.contingency.study import hash_state
@@ -56,7 +57,9 @@ def _merge_version(
     resolved = resolve_outages(system, outages)
     merged = merge_nodes(system, state, resolved.list_branches())
     generators = [len(merged.system.grid.branches) + index for index in resolved.generator_indices]
-    return merged, np.unique(merged.convert_outage(resolved).list_branches() + generators).astype(np.int32)
+    resolver = ActionResolver(system)
+    branches = [resolver.find_branch(outage.create_action()) for outage in outages if outage.kind == "branch"]
+    return merged, np.unique(merged.branch_index[branches].tolist() + generators).astype(np.int32)
 
 
 def _remove_reactive_limits(case: Case) -> None:
@@ -82,13 +85,14 @@ def prepare_version(
     restore_limited_setpoints(base, state, assumed.model_setpoint_pu)
     case.tolerance_scale = FINE_TOLERANCE_SCALE
     is_injection_assumed = assumed.is_injection_assumed & base.solution.is_energized
-    is_assumed = is_injection_assumed | (state.energized["label"] == Label.UNKNOWN)
+    is_departing = find_departing_buses(base, state)
+    is_assumed = is_injection_assumed | is_departing | (state.energized["label"] == Label.UNKNOWN)
     is_assumed[case.network.ends[:, assumed.is_end_assumed.any(axis=0)]] = True
     settings, unknown_units = assumed.settings, np.flatnonzero(~assumed.units.is_known)
     is_assumed[find_element_buses(case.grid, SETTING_ELEMENT_TYPES[settings["kind"]], settings["element_index"])] = True
     is_unit_assumed = find_assumed_outputs(base, assumed)
     is_unit_assumed[unknown_units] = is_assumed[case.generators.bus_index[unknown_units]] = True
-    analysis = SecurityAnalysis(base, expand_neighbourhood(case, is_assumed, 1), is_unit_assumed)
+    analysis = SecurityAnalysis(base, find_neighbours(case, is_assumed), is_unit_assumed)
     numbers = list_outages(base) if requested is None else requested
     summary = BaseCaseSummary(
         version=version, as_of=format_time(as_of_us), base_state_sha256=state_sha256, outage_count=len(numbers)
@@ -107,18 +111,19 @@ def prepare_version(
     }
     summary.assumptions = [f"{count} {text}." for text, count in counts.items() if count]
     is_dead = (state.energized["label"] != Label.UNKNOWN) & (state.energized["value"] == 0)
-    _warn_of_unchecked_buses(summary, base, is_dead, is_voltage_unknown)
+    _warn_of_unchecked_buses(summary, base, is_dead, is_voltage_unknown, is_departing)
     return PreparedAnalysis(analysis, numbers, summary)
 
 
 def _warn_of_unchecked_buses(
-    summary: BaseCaseSummary, base: BaseCase, is_dead: BoolArray, is_voltage_unknown: BoolArray
+    summary: BaseCaseSummary, base: BaseCase, is_dead: BoolArray, is_voltage_unknown: BoolArray, is_departing: BoolArray
 ) -> None:
     is_unsolved = np.isnan(base.solution.magnitude_pu)
     is_simulated = base.solution.is_energized & ~is_unsolved
     causes = {
         "have no solution in the base case": is_unsolved,
         "have no known voltage, and are simulated on assumed inputs": is_simulated & is_voltage_unknown,
+        "have another voltage or flow in the base case than in the version": is_departing & ~is_voltage_unknown,
         "may be energized, but have no source in the base case": ~base.solution.is_energized & ~is_dead,
     }
     for cause, is_unchecked in causes.items():
@@ -194,5 +199,5 @@ def prepare_model(
         assumptions=["The base case is the model's power flow."],
         warnings=warnings,
     )
-    _warn_of_unchecked_buses(summary, base, state.energized["value"] == 0, np.zeros(len(grid.buses), np.bool_))
+    _warn_of_unchecked_buses(summary, base, state.energized["value"] == 0, *np.zeros((2, len(grid.buses)), np.bool_))
     return PreparedAnalysis(analysis, numbers, summary)

@@ -25,7 +25,7 @@ class Operation:
     bus_indices: list[int]
     outage: Outage = field(default_factory=Outage)
     row: int = -1
-    """Of the branch that is switched, or else of the model's taps, shunt steps or generators."""
+    """Of the model's taps, shunt steps or generators."""
 
     @property
     def is_switching(self) -> bool:
@@ -37,12 +37,11 @@ class Operation:
 
     def convert_rows(self, merged: MergedVersion) -> "Operation":
         buses = merged.nodes.bus_index[self.bus_indices].tolist()
-        row = int(merged.branch_index[self.row]) if self.is_switching else self.row
-        return Operation(self.step, buses, merged.convert_outage(self.outage), row)
+        return Operation(self.step, buses, merged.convert_outage(self.outage), self.row)
 
 
 def list_switched_branches(operations: Sequence[Operation]) -> list[int]:
-    return [operation.row for operation in operations if operation.is_switching]
+    return [row for operation in operations for row in operation.outage.list_branches()]
 
 
 def _find_position_row(rows: RecordArray, positions: RecordArray, step: OrderStep) -> int:
@@ -82,13 +81,20 @@ def _resolve_step(grid: Grid, resolver: ActionResolver, step: OrderStep) -> Oper
             _require_output(grid, row, step)
         return Operation(step, [int(grid.generators.bus_index[row])], outage if step.value is None else Outage(), row)
     action = Action("open_breaker" if step.type.endswith("_breaker") else "lose_branch", step.id)
-    ends = list(resolver.resolve_actions([action]).end_positions)
-    branch = ends[0][0]
-    buses = [int(grid.branches.from_bus_index[branch]), int(grid.branches.to_bus_index[branch])]
     if step.type == "set_tap":
+        branch = resolver.find_branch(action)
         rows = np.flatnonzero(grid.taps.branch_index == branch)
-        return Operation(step, buses, row=_find_position_row(rows, grid.taps.position, step))
-    return Operation(step, buses, Outage(dict.fromkeys(ends, step.type.startswith("close_"))), branch)
+        return Operation(step, _list_buses(grid, [branch]), row=_find_position_row(rows, grid.taps.position, step))
+    outage, is_closing = resolver.resolve_actions([action]), step.type.startswith("close_")
+    ends, branches = list(outage.end_positions), outage.list_branches()
+    if is_closing:
+        other_ends = [(row, side) for row in branches for side in (0, 1)]
+        ends += [end for end in other_ends if step.type == "close_branch" or resolver.is_end_linked(*end)]
+    return Operation(step, _list_buses(grid, branches), Outage(dict.fromkeys(ends, is_closing)))
+
+
+def _list_buses(grid: Grid, branches: list[int]) -> list[int]:
+    return list(np.unique([grid.branches.from_bus_index[branches], grid.branches.to_bus_index[branches]]).tolist())
 
 
 def resolve_steps(system: System, steps: Sequence[OrderStep]) -> list[Operation]:
@@ -110,6 +116,11 @@ class SettingChanger:
         rows, is_found = find_step_rows(steps, known["element_index"], known["value"])
         rows = np.r_[np.flatnonzero(steps.is_initial), rows[is_found]]
         self._step_rows = dict(zip(steps.shunt_id[rows].tolist(), rows.tolist(), strict=True))
+        self._estimated_buses = settings["element_index"][settings["kind"] == SettingKind.SHUNT_MVAR]
+
+    def is_setting_assumed(self, operation: Operation) -> bool:
+        """Return whether `operation` sets a shunt from a step that the version's reactive power contradicts."""
+        return operation.step.type == "set_shunt" and operation.bus_indices[0] in self._estimated_buses
 
     def apply_operation(self, operation: Operation) -> None:
         case, row, grid = self._case, operation.row, self._case.grid

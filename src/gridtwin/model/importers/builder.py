@@ -35,7 +35,7 @@ _Column = NDArray[Any] | complex
 
 class GridBuilder:
     def __init__(self, bus_id: Int64Array, names: Sequence[str] | TextArray, base_kv: FloatArray) -> None:
-        """`bus_id` includes the star points of three-winding transformers."""
+        """`bus_id` includes the star points of three-winding transformers, which the caller marks as inner points."""
         count = len(bus_id)
         self.buses = Buses(
             id=bus_id,
@@ -52,6 +52,7 @@ class GridBuilder:
             angle_deg=np.zeros(count),
             min_voltage_pu=np.full(count, 0.9),
             max_voltage_pu=np.full(count, 1.1),
+            is_inner_point=np.zeros(count, np.bool_),
         )
         self._branches: list[Branches] = []
         self._generators: list[Generators] = []

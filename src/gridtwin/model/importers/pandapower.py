@@ -26,6 +26,7 @@ from gridtwin.model.importers.pandapower_missing_values import (
     refuse_missing_parameters,
 )
 from gridtwin.model.importers.pandapower_network import SIDES, SWITCH_TYPES, WINDINGS, Network, unwrap_value
+from gridtwin.model.importers.pandapower_switches import add_switch_kinds
 from gridtwin.model.importers.pandapower_transformers import Terminals, add_transformers
 from gridtwin.model.importers.pandapower_voltage_response import VSC_TABLES, add_compensators, get_load_fractions
 from gridtwin.model.importers.records import Records, create_records
@@ -57,6 +58,7 @@ def parse_pandapower(document: dict[str, Any], frequency_hz: float | None = None
         [*buses.get_names(), *(f"{name} star point" for name in three_winding.get_names())],
         _get_base_voltages(buses)[bus_row],
     )
+    builder.buses.is_inner_point[len(buses) :] = True
     builder.buses.min_voltage_pu[:] = buses.get_numbers("min_vm_pu", 0.9)[bus_row]
     builder.buses.max_voltage_pu[:] = buses.get_numbers("max_vm_pu", 1.1)[bus_row]
     _add_lines(builder, network, _get_frequency(network, frequency_hz))
@@ -64,12 +66,15 @@ def parse_pandapower(document: dict[str, Any], frequency_hz: float | None = None
     _add_impedances_and_switches(builder, network)
     notes: list[str] = []
     _add_appliances(builder, network, notes)
+    for bus, is_in_service in map(network.locate_buses, ("ward", "xward")):
+        builder.buses.is_boundary[bus[is_in_service]] = True
     refuse_missing_parameters(network)
     network.refuse_unread_elements()
     position = _get_positions(buses)
     grid = builder.build_grid(None if position is None else position[bus_row])
     first_id = len(network["sgen"]) + len(network["asymmetric_sgen"]) + 1
     grid = replace(grid, capability_curves=tabulate_capability_curves(network, first_id))
+    grid = add_switch_kinds(grid, network)
     return replace(
         _convert_measurements(grid, network),
         grid_notes=(*notes, *describe_missing_schedules(network)),

@@ -50,6 +50,7 @@ def parse_power_grid_model(document: dict[str, Any], frequency_hz: float | None 
         [*nodes.get_names(), *(f"{name} star point" for name in three_winding.get_names())],
         np.concatenate([base_kv, base_kv[three_winding.find_references("node_1", "node", nodes.id)]]),
     )
+    builder.buses.is_inner_point[len(nodes) :] = True
     _add_branches(builder, tables, frequency_hz or DEFAULT_FREQUENCY_HZ)
     for name in ("transformer", _THREE_WINDING):
         _add_transformers(builder, tables, name)

@@ -31,7 +31,8 @@ Reply = TypeVar("Reply")
 
 
 def _get_progress(run: ContingencyRun | None) -> tuple[int, int]:
-    return (-1, 0) if run is None else (run.status == "done", run.finished_count)
+    """Rows count first, since a run with failed shares is done too."""
+    return (-1, 0) if run is None else (run.finished_count, run.status == "done")
 
 
 class ContingencyDispatcher:
@@ -69,8 +70,9 @@ class ContingencyDispatcher:
         return run
 
     async def get_status(self, page: Page, is_for_person: bool = True) -> ContingencyStatus:
-        def rank_reply(reply: tuple[RpcClient, ContingencyStatus]) -> tuple[int, tuple[int, int]]:
-            return reply[1].finished.version if reply[1].finished else 0, _get_progress(reply[1].running)
+        def rank_reply(reply: tuple[RpcClient, ContingencyStatus]) -> tuple[int, tuple[int, int], tuple[int, int]]:
+            finished, running = reply[1].finished, reply[1].running
+            return finished.version if finished else 0, _get_progress(finished), _get_progress(running)
 
         replies = await self._ask_nodes(GetContinuousRuns(_NO_ROWS, is_for_person), ContingencyStatus)
         client, status = max(replies, key=rank_reply)

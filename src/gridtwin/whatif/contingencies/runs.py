@@ -40,6 +40,10 @@ class Run:
     summary: BaseCaseSummary | None = None
     """None until a share is finished."""
     shares: dict[int, Share] = field(default_factory=dict)
+    failure_count: int = 0
+    """Of this node's attempts at a share, since its own or a peer's last result."""
+    retry_at_s: float = 0.0
+    """On the monotonic clock: the next attempt after a failure."""
 
     @cached_property
     def key(self) -> str:
@@ -58,6 +62,10 @@ class Run:
     def is_finished(self) -> bool:
         return len(self.shares) == self.share_count
 
+    def select_solved_shares(self) -> dict[int, Share]:
+        """A failure belongs to its node. Peers never get it, and are asked for that share's result."""
+        return {index: share for index, share in self.shares.items() if not share.error}
+
     def choose_share(self, rank: int, node_count: int) -> int:
         """Return the first missing share of the node with `rank`, or else one of another's from the end."""
         missing = [index for index in range(self.share_count) if index not in self.shares]
@@ -69,7 +77,7 @@ class Run:
             self.summary = summary
         for index, share in shares.items():
             if index not in self.shares or (self.shares[index].error and not share.error):
-                self.shares[index] = share
+                self.shares[index], self.failure_count = share, 0
 
     def iterate_rows(self) -> Iterator[Contingency]:
         return heapq.merge(*(share.rows for share in self.shares.values()), key=Contingency.get_rank)
@@ -122,6 +130,12 @@ class RunTable:
         self._drop_old_runs()
         return run
 
+    def reopen_run(self, run: Run) -> None:
+        """Solve the failed shares of a finished, requested `run` again, if another run may be open."""
+        solved = run.select_solved_shares()
+        if len(solved) < len(run.shares) and len(self.list_open_requests()) < MAX_OPEN_RUN_COUNT:
+            run.shares, run.summary = solved, run.summary if solved else None
+
     def drop_run(self, run: Run) -> None:
         self.runs.pop(run.key, None)
         self._drop_old_runs()
@@ -136,7 +150,9 @@ class RunTable:
         self._drop_old_runs()
 
     def create_request(self) -> ExchangeShares:
-        return ExchangeShares({key: list(run.shares) for key, run in self.runs.items()}, self.finished_version)
+        return ExchangeShares(
+            {key: list(run.select_solved_shares()) for key, run in self.runs.items()}, self.finished_version
+        )
 
     def list_updates(self, request: ExchangeShares) -> list[RunUpdate]:
         """A requested run that is finished is not passed on to a node that has never had it, or has dropped it."""
@@ -144,10 +160,10 @@ class RunTable:
         for key, run in self.runs.items():
             known = request.share_indices.get(key)
             is_current = run.version > request.finished_version if run.is_continuous else not run.is_finished
-            shares = {index: run.shares[index] for index in run.shares.keys() - set(known or ())}
+            solved = run.select_solved_shares()
+            shares = {index: solved[index] for index in solved.keys() - set(known or ())}
             if is_current if known is None else shares:
-                # A node with only one share may have the summary of a failed preparation.
-                summary = run.summary if len(known or ()) <= 1 else None
+                summary = run.summary if solved and not known else None
                 updates.append(RunUpdate(run.request, run.is_continuous, summary, shares))
         return updates
 

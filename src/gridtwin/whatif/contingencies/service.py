@@ -39,7 +39,9 @@ PEER_TIMEOUT_S = 5.0
 RETRY_DELAY_S = 1.0
 SHARE_TIMEOUT_S = 600.0
 MAX_FAILURE_COUNT = 3
-"""A share whose process has failed this often in a row is recorded as not solved, so that its run ends."""
+"""A share whose version or process has failed this often in a row is recorded as not solved, so that its run ends."""
+REOPEN_DELAY_S = 30.0
+"""After this, an equal request solves the failed shares of a run again."""
 MAX_FAILURE_COUNT_WITH_PEERS = 10
 """Counted from a peer's last share, so a node whose process fails leaves the shares to those whose processes work."""
 
@@ -58,7 +60,7 @@ class ContingencyService:
         self._has_changed = asyncio.Event()
         self._first_run_s = time.monotonic() + FIRST_RUN_DELAY_S
         self._finished_version, self._next_run_s, self._next_share_s = 0, 0.0, 0.0
-        self._cpu_time_s, self._share_count, self._failure_count = 0.0, 0, 0
+        self._cpu_time_s, self._share_count = 0.0, 0
         context.server.register(ExchangeShares, self._table.list_updates)
         context.server.register(GetContinuousRuns, self._get_continuous_runs)
         context.server.register(GetRequestedRun, self._get_requested_run)
@@ -90,8 +92,6 @@ class ContingencyService:
             return
         self._answering_names.add(node.name)
         if updates:
-            if any(update.shares for update in updates):
-                self._failure_count = 0
             self._table.apply_updates(updates)
             self._signal_change()
 
@@ -111,23 +111,24 @@ class ContingencyService:
     def _get_continuous_delay_s(self) -> float:
         if not self._context.config.contingencies.cores_per_node:
             return math.inf
-        start_s = 0.0 if self._table.running else max(self._first_run_s, self._next_run_s)
+        start_s = self._table.running.retry_at_s if self._table.running else max(self._first_run_s, self._next_run_s)
         return max(start_s, self._next_share_s) - time.monotonic()
 
     async def _keep_solving(self) -> None:
-        """Requested runs come first, and have no budget."""
+        """Requested runs come first, and have no budget. One that waits for a retry holds up no other."""
         while True:
-            requested, delay_s = self._table.list_open_requests(), self._get_continuous_delay_s()
+            now_s, requested = time.monotonic(), self._table.list_open_requests()
+            delay_s = self._get_continuous_delay_s()
             try:
-                if requested:
-                    await self._solve_share(requested[0])
+                if due := [run for run in requested if run.retry_at_s <= now_s]:
+                    await self._solve_share(due[0])
                 elif delay_s <= 0:
                     await self._advance_continuous_run()
                 else:
-                    await self._wait_for_change(delay_s)
+                    await self._wait_for_change(min([delay_s, *(run.retry_at_s - now_s for run in requested)]))
             except GridtwinError as error:
                 logger.info("contingency_share_delayed", error=str(error))
-                await asyncio.sleep(RETRY_DELAY_S)
+                await asyncio.sleep(0)
 
     async def _advance_continuous_run(self) -> None:
         if self._table.running is None:
@@ -139,7 +140,7 @@ class ContingencyService:
             started_at_s, cpu_time_s = time.monotonic(), await self._solve_share(run)
             self._next_share_s = started_at_s + cpu_time_s / self._context.config.contingencies.cores_per_node
 
-    async def _create_job(self, run: Run) -> AnalyzeShare:
+    async def _create_job(self, run: Run, share_index: int) -> AnalyzeShare:
         """The model is loaded for every share, which keeps its files."""
         manifest = await self._reader.get_manifest(run.version)
         system = await self._reader.load_model(manifest)
@@ -148,39 +149,35 @@ class ContingencyService:
             records = await self._reader.read_areas(manifest, range(system.partition.area_count))
             areas = [record.keyframe for record in records], [record.delta for record in records]
             self._jobs[run] = AnalyzeShare(run.request, 0, model, manifest.as_of_us, *areas)
-        names = sorted({*self._answering_names, self._context.node.name})
-        index = 0 if run.is_finished else run.choose_share(names.index(self._context.node.name), len(names))
-        return msgspec.structs.replace(self._jobs[run], share_index=index, model=model)
+        return msgspec.structs.replace(self._jobs[run], share_index=share_index, model=model)
 
     async def _solve_share(self, run: Run) -> float:
         """Return the CPU time that it took."""
+        names = sorted({*self._answering_names, self._context.node.name})
+        index = 0 if run.is_finished else run.choose_share(names.index(self._context.node.name), len(names))
         try:
-            job = await self._create_job(run)
+            reply = await self._process.run_job(await self._create_job(run, index))
+            result, failure = msgspec.msgpack.decode(reply, type=ShareResult), None
         except (NotFoundError, DataDeletedError):
             self._table.drop_run(run)
             raise
-        try:
-            result, failure = msgspec.msgpack.decode(await self._process.run_job(job), type=ShareResult), None
         except GridtwinError as error:
-            self._failure_count += 1
+            run.failure_count, run.retry_at_s = run.failure_count + 1, time.monotonic() + RETRY_DELAY_S
             max_count = MAX_FAILURE_COUNT_WITH_PEERS if self._answering_names else MAX_FAILURE_COUNT
-            if isinstance(error, UnavailableError) and self._failure_count < max_count:
-                raise
-            logger.warning("contingency_share_failed", version=run.version, share=job.share_index, error=str(error))
+            if isinstance(error, UnavailableError) and run.failure_count < max_count:
+                logger.info("contingency_share_delayed", version=run.version, error=str(error))
+                return 0.0
+            logger.warning("contingency_share_failed", version=run.version, share=index, error=str(error))
             summary = BaseCaseSummary(
                 version=run.version,
-                as_of=format_time(job.as_of_us),
+                as_of=format_time((await self._reader.get_manifest(run.version)).as_of_us),
                 base_state_sha256="",
                 outage_count=0,
                 cannot_answer="The base case could not be prepared.",
             )
             result, failure = ShareResult(summary, [], RETRY_DELAY_S), str(error)
-        self._cpu_time_s, self._share_count, self._failure_count = (
-            self._cpu_time_s + result.cpu_time_s,
-            self._share_count + 1,
-            0,
-        )
-        self._table.add_share(run, job.share_index, result.summary, result.rows, failure)
+        self._cpu_time_s, self._share_count = self._cpu_time_s + result.cpu_time_s, self._share_count + 1
+        self._table.add_share(run, index, result.summary, result.rows, failure)
         if run.is_finished:
             self._jobs.pop(run, None)
         self._signal_change()
@@ -205,6 +202,14 @@ class ContingencyService:
             system = await self._reader.load_model(await self._reader.get_manifest(request.version))
             await asyncio.to_thread(resolve_outages, system, request.outages or ())
             run = self._table.start_run(request, is_continuous=False)
+            self._signal_change()
+        elif (
+            run is not None
+            and run.is_finished
+            and message.starts
+            and time.monotonic() > run.retry_at_s + REOPEN_DELAY_S
+        ):
+            self._table.reopen_run(run)
             self._signal_change()
         while run is not None and not run.is_finished and (remaining_s := deadline_s - time.monotonic()) > 0:
             await self._wait_for_change(remaining_s)

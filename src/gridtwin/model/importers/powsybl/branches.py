@@ -31,6 +31,7 @@ class BranchConverter:
         ids, first, inverse = np.unique(ids, return_index=True, return_inverse=True)
         level, names = nodes.level[nodes.get_buses("boundary_lines")], join_text(get_names(table), b" boundary")
         self.boundary_buses: IndexArray = nodes.add_buses(ids, names[first], level[first])[inverse]
+        self.inner_points: IndexArray = np.r_[self._stars, self.boundary_buses[table["tie_line_id"] != b""]]
         windings = [join_text(tables["3_windings_transformers"]["id"], b"/", number) for number in (b"1", b"2", b"3")]
         parts = [tables[name]["id"] for name in ("lines", "boundary_lines", "2_windings_transformers")]
         parts += [*windings, tables["switches"]["id"]]
@@ -122,6 +123,7 @@ class BranchConverter:
             rows = np.flatnonzero(is_found & (steps["side"] == side))
             is_new = ~has_table & (np.bincount(owner[rows], minlength=len(ids)) <= MAX_POSITION_COUNT)
             rows = rows[is_new[owner[rows]]]
+            rows = rows[np.lexsort((steps["position"][rows], owner[rows]))]  # pypowsybl lists them in hash order.
             changer, _ = find_rows(changers["id"][changers["side"] == side], steps["id"][rows])
             initial[owner[rows]], has_table[owner[rows]] = changers["tap"][changers["side"] == side][changer], True
             owners.append(owner[rows])
