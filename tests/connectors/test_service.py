@@ -13,13 +13,15 @@ import pytest
 from cryptography import x509
 from prometheus_client import generate_latest
 
+from gridtwin.client.spool import Spool
 from gridtwin.connectors.config import GatewayConfig, Iec104Device
+from gridtwin.connectors.event_log import EventLog
 from gridtwin.connectors.link import TICK_INTERVAL_S
 from gridtwin.connectors.metrics import ServiceCollector
 from gridtwin.connectors.point_list import parse_point_list
 from gridtwin.connectors.service import GatewayService
 from gridtwin.connectors.warmup import warm_up_kernels
-from gridtwin.errors import InvalidInputError
+from gridtwin.errors import GridtwinError, InvalidInputError
 from gridtwin.model.times import get_system_time_us
 from gridtwin.runtime.authority import create_authority
 from gridtwin.runtime.profile import ConnectionProfile
@@ -126,6 +128,52 @@ async def test_an_event_that_the_device_has_handed_over_outlasts_a_crash(shard, 
     readings = shard.read_readings("cb-change")
     trusted = readings[(readings["value"] == OPEN) & (readings["quality"] == 0)]
     assert trusted["event_time_us"].tolist() == [trip_us // 1000 * 1000]
+
+
+async def test_events_outlast_a_full_spool_an_unreachable_cluster_and_a_restart(shard, monkeypatch):
+    failures = []
+
+    def fail_write(*_):
+        failures.append(OSError(errno.ENOSPC, "No space left on device"))
+        raise failures[-1]
+
+    async def trip_in_outage():
+        async with run_front_end(shard) as (service, outstation):
+            await wait_for_position(shard, "cb-change", CLOSED)
+            service.gateways[0].client.disconnect()
+            set_position(outstation, 1, OPEN)
+            await wait_until(lambda: len(failures) >= 5)  # One each second.
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Spool, "write_batches", fail_write)
+        with pytest.raises(GridtwinError, match="could not be spooled"):
+            await trip_in_outage()
+    assert OPEN not in shard.read_values("cb-change")
+    header, *rows = POINTS.split()
+    async with run_front_end(shard, "\n".join([header, *reversed(rows)])):
+        await wait_until(lambda: OPEN in shard.read_values("cb-change"))
+
+
+@pytest.mark.parametrize("is_connected", [True, False])
+async def test_an_event_is_released_once_it_is_acknowledged_or_spooled(shard, is_connected):
+    async with run_front_end(shard) as (service, outstation):
+        await wait_for_position(shard, "cb-change", CLOSED)
+        if not is_connected:
+            service.gateways[0].client.disconnect()
+        set_position(outstation, 1, OPEN)
+        await wait_until(lambda: service.readers[0].points.event_log.released_count == 1)
+        is_spooled = any(path.stem.isdecimal() for path in (shard.spool_directory / "gw-a.gateway").iterdir())
+        assert OPEN in shard.read_values("cb-change") if is_connected else is_spooled
+
+
+async def test_the_failure_of_a_task_ends_the_service(shard, monkeypatch):
+    async def fail_sync(_):
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    monkeypatch.setattr(EventLog, "sync_on_request", fail_sync)
+    with pytest.raises(OSError, match="Too many open files"):
+        async with run_front_end(shard):
+            await wait_until(lambda: False)
 
 
 @pytest.fixture

@@ -235,6 +235,10 @@ class GatewayClient:
         sensors = self._get_buffer().sensors
         return [sensors.ids[index] for index in sensors.on_change_breakers if sensors.ids[index]]
 
+    def find_durable_until_s(self) -> float:
+        """Return a `time.monotonic()` before which each flush is acknowledged, rejected or synced in the spool."""
+        return min(self._delivery.find_durable_until_s(), time.monotonic())
+
     def get_sensor_indices(self, sensor_ids: Iterable[str]) -> Int64Array:
         """Return the indices that stand for `sensor_ids` in `report_arrays`, for as long as this client exists.
 

@@ -82,6 +82,9 @@ class PairedDelivery:
     def can_send(self, now_s: float) -> bool:
         return any(item.can_send(now_s) for item in self._deliveries)
 
+    def find_durable_until_s(self) -> float:
+        return min(item.find_durable_until_s() for item in self._deliveries)
+
     def set_backlog(self, source: BacklogSource | None) -> None:
         for item in self._deliveries:
             item.set_backlog(source)

@@ -31,8 +31,7 @@ class Link(asyncio.Protocol):
         self.error = ""
         """Why the last connection or attempt failed."""
         self.failure_count = self.skipped_count = 0
-        self.is_suspended = False
-        """No connection is opened meanwhile, so that the device buffers its events."""
+        self.may_connect: Callable[[], bool] = lambda: True
         self.call_when_synced: Callable[[Callable[[OSError | None], None]], None] = lambda callback: callback(None)
         """Delays all output, so a disk that stalls also stops the probes, and the link's timeout voids its points."""
         self._stations, self._sink, self._on_tick = stations, sink, on_tick
@@ -40,6 +39,11 @@ class Link(asyncio.Protocol):
         self._timer: asyncio.TimerHandle | None = None
         self._is_released = asyncio.Event()
         self._start_s = 0.0
+
+    @property
+    def is_suspended(self) -> bool:
+        """No connection is opened meanwhile, so that the device buffers its events."""
+        return not self.may_connect()
 
     async def run(self) -> None:
         """Keep a connection until cancelled."""

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import signal
 import time
+from collections import deque
 from collections.abc import AsyncIterator, Callable, Mapping
 from functools import partial
 from pathlib import Path
@@ -18,7 +19,7 @@ from gridtwin.client.gateway import CentreStatus, GatewayClient
 from gridtwin.connectors import rules
 from gridtwin.connectors.config import Device, GatewayConfig, PolledDevice, load_gateway_config
 from gridtwin.connectors.device_points import DevicePoints
-from gridtwin.connectors.event_log import RELEASE_INTERVAL_S, EventLog
+from gridtwin.connectors.event_log import EventLog
 from gridtwin.connectors.link import Link
 from gridtwin.connectors.metrics import serve_metrics
 from gridtwin.connectors.point_list import PointList, read_point_list
@@ -42,6 +43,10 @@ LINK_START_INTERVAL_S = 0.004
 """Spreads the devices' polls over time."""
 MAX_STARTING_COUNT = 16
 """Gateways that connect to the cluster at one time."""
+RELEASE_INTERVAL_S = 0.2
+MAX_BUFFERED_BYTES = 1 << 30
+"""The gateways of a process get equal shares of it, for readings that are neither acknowledged nor spooled."""
+MAX_GATEWAY_BUFFERED_BYTES = 64 << 20
 
 logger = structlog.get_logger()
 
@@ -52,6 +57,7 @@ class DeviceReader:
     def __init__(self, device: Device, point_list: PointList, queues: ReadingQueues) -> None:
         self.points = DevicePoints(device, point_list, queues)
         self.link = Link(device, self.points.stations, self.points, self._handle_tick)
+        self.link.may_connect = self._can_keep_events
         self.blocked_gateway_ids: set[str] = set()
         self._gateway_ids = point_list.gateway_ids
         self._tick_count = self._mistimed_count = 0
@@ -61,9 +67,12 @@ class DeviceReader:
     def set_blocked(self, gateway_id: str, is_blocked: bool) -> None:
         """While any of its gateways takes no readings, the device keeps its events."""
         (self.blocked_gateway_ids.add if is_blocked else self.blocked_gateway_ids.discard)(gateway_id)
-        self.link.is_suspended = bool(self.blocked_gateway_ids)
         if is_blocked:
             self.link.disconnect(f"gateway_id={gateway_id!r} can neither send nor spool its readings")
+
+    def _can_keep_events(self) -> bool:
+        event_log = self.points.event_log
+        return not self.blocked_gateway_ids and (event_log is None or not event_log.is_full)
 
     def _handle_tick(self, session: Session) -> None:
         points, name = self.points, self.link.device.name
@@ -97,6 +106,9 @@ class LogicalGateway:
         create_client: Callable[..., GatewayClient],
     ) -> None:
         self.acknowledged_count = 0
+        self.event_log: EventLog | None = None
+        self.reported_event_count = 0
+        """The client has the readings of this many events of `event_log`, and submits them in the same flush."""
         self._index, self._queues, self._readers = index, queues, readers
         self._refused_readings: QueuedReadings | None = None
         self._is_mapped = False
@@ -138,6 +150,8 @@ class LogicalGateway:
                 logger.error("reading_invalid", gateway_id=self.client.gateway_id, cause=str(error))
             if self._refused_readings is not None:
                 self._set_refused(None)
+        if self.event_log is not None:
+            self.reported_event_count = self.event_log.written_count
 
     def _set_refused(self, readings: QueuedReadings | None) -> None:
         self._refused_readings = readings
@@ -186,25 +200,30 @@ class GatewayService:
 
     @contextlib.asynccontextmanager
     async def run(self) -> AsyncIterator[None]:
-        """Read the devices while the context lasts. At its end every point is voided, and the rest is spooled."""
-        tasks: list[asyncio.Task[None]] = []
+        """Read the devices while the context lasts. At its end every point is voided, and the rest is spooled.
+
+        An exception in any of its tasks ends the context.
+        """
         event_log = None
         try:
             await self._start_gateways()
-            if (event_log := self._recover_events()) is not None:
-                tasks += map(asyncio.create_task, (self._release_events(event_log), event_log.sync_on_request()))
-            for index, reader in enumerate(self.readers):
-                tasks.append(asyncio.create_task(self._run_link(reader.link, index * LINK_START_INTERVAL_S)))
-            yield
+            event_log = self._recover_events()
+            async with asyncio.TaskGroup() as group:
+                jobs = [] if event_log is None else [self._release_events(event_log), event_log.sync_on_request()]
+                for index, reader in enumerate(self.readers):
+                    jobs.append(self._run_link(reader.link, index * LINK_START_INTERVAL_S))
+                tasks = [group.create_task(job) for job in jobs]
+                yield
+                for task in tasks:
+                    task.cancel()
+        except ExceptionGroup as errors:
+            raise errors.exceptions[0] from None
         finally:
-            for task in tasks:
-                task.cancel()
-            await asyncio.gather(*tasks, return_exceptions=True)
             results = await asyncio.gather(*map(LogicalGateway.close, self.gateways), return_exceptions=True)
             if error := next(filter(None, results), None):
                 raise error
             if event_log is not None:
-                event_log.release_all_events()
+                event_log.release_events(event_log.written_count)
 
     def list_centres(self) -> dict[str, list[CentreStatus]]:
         """Return each gateway's status for each centre of a pair, by the centre's name."""
@@ -237,7 +256,11 @@ class GatewayService:
         readers = (reader for reader in self.readers if isinstance(reader.link.device, PolledDevice))
         if not (devices := {reader.points.device_id: reader.points for reader in readers}):
             return None
-        event_log = EventLog(self._get_spool_path(self._point_list.gateway_ids[0], "events"))  # Its spool is locked.
+        # The spools of these gateways are locked. Another one may have been the first in an earlier point list.
+        paths = [self._get_spool_path(gateway_id, "events") for gateway_id in self._point_list.gateway_ids]
+        event_log = EventLog(next(filter(Path.exists, paths), paths[0]))
+        for gateway in self.gateways:
+            gateway.event_log = event_log
         for reader in self.readers:
             if isinstance(reader.link.device, PolledDevice) and reader.link.device.sync_events:
                 reader.link.call_when_synced = partial(event_log.call_when_synced, reader.points.device_id)
@@ -252,10 +275,17 @@ class GatewayService:
         return event_log
 
     async def _release_events(self, event_log: EventLog) -> None:
+        """Release an event only when every client has flushed its readings, and has made that flush durable."""
+        flushed: deque[tuple[float, int]] = deque()  # A monotonic time, and the events that were flushed before it.
         while True:
             await asyncio.sleep(RELEASE_INTERVAL_S)
-            if not any(reader.blocked_gateway_ids for reader in self.readers):
-                event_log.release_old_events()
+            count = min(gateway.reported_event_count for gateway in self.gateways)
+            if count > (flushed[-1][1] if flushed else event_log.released_count):
+                flushed.append((time.monotonic(), count))
+            if flushed:
+                durable_until_s = min(gateway.client.find_durable_until_s() for gateway in self.gateways)
+                while flushed and flushed[0][0] < durable_until_s:
+                    event_log.release_events(flushed.popleft()[1])
 
     def _get_spool_path(self, gateway_id: str, suffix: str) -> Path:
         return Path(self._config.spool_directory) / f"{quote(gateway_id, safe='')}.{suffix}"
@@ -280,16 +310,15 @@ class GatewayService:
                 await asyncio.sleep(phase * self._config.flush_interval_s if index else 0)
                 await self.gateways[index].start()
 
-        try:
-            async with asyncio.TaskGroup() as group:
-                for index in range(len(gateway_ids)):
-                    group.create_task(start_gateway(index))
-        except ExceptionGroup as errors:
-            raise errors.exceptions[0] from None
+        async with asyncio.TaskGroup() as group:
+            for index in range(len(gateway_ids)):
+                group.create_task(start_gateway(index))
 
     def _create_client(self, gateway_id: str, **callbacks: Any) -> GatewayClient:
         spool_directory = self._get_spool_path(gateway_id, "gateway")
         options = {"spool_directory": spool_directory, "flush_interval_s": self._config.flush_interval_s}
+        share_bytes = MAX_BUFFERED_BYTES // len(self._point_list.gateway_ids)
+        options["max_buffered_bytes"] = min(share_bytes, MAX_GATEWAY_BUFFERED_BYTES)
         return GatewayClient.from_profile(gateway_id, self._profiles[gateway_id], **options, **callbacks)
 
 

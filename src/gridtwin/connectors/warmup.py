@@ -4,13 +4,13 @@ import numpy as np
 from dnp3.application.parser import parse_response
 
 from gridtwin.client import gateway_arrays
+from gridtwin.connectors import event_log
 from gridtwin.connectors.c37118_configuration import CHANNEL_DTYPE
 from gridtwin.connectors.c37118_frames import decode_data_frame
 from gridtwin.connectors.config import Iec104Device
 from gridtwin.connectors.device_points import DevicePoints
 from gridtwin.connectors.dnp3_frames import split_frames
 from gridtwin.connectors.dnp3_objects import decode_objects
-from gridtwin.connectors.event_log import EVENT_DTYPE, append_events
 from gridtwin.connectors.iec104_frames import decode_frames
 from gridtwin.connectors.point_list import parse_point_list
 from gridtwin.connectors.queues import ReadingQueues
@@ -33,4 +33,4 @@ def warm_up_kernels() -> None:
     points.declare_loss(1, 0, 0)
     points.expire_points()
     queues.take_readings(0)
-    append_events(np.zeros(0, EVENT_DTYPE), np.zeros(2, np.int64), SAMPLES, 0, 0, 0)
+    event_log.warm_up_kernels()
