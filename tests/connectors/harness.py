@@ -26,7 +26,10 @@ class Connection:
     def __init__(self, device, rows, columns="sensor_id,gateway_id,address", now_us=START_US):
         point_list = parse_point_list("\n".join([columns, *rows]).encode(), [device])
         self.now_us, self._queues = now_us, ReadingQueues(len(point_list.gateway_ids))
-        self.points = DevicePoints(device, point_list, self._queues, lambda: self.now_us)
+        self.clock_error_us = 0
+        """Of the gateway's wall clock. `now_us` is the true time, and also the monotonic one."""
+        clocks = (lambda: self.now_us + self.clock_error_us), (lambda: self.now_us)
+        self.points = DevicePoints(device, point_list, self._queues, *clocks)
         self._sensor_ids = [name.decode() for name in self.points.sensor_ids.tolist()]
         self.points.points["sensor_index"] = range(len(self._sensor_ids))
         self.points.points["is_breaker"] = [name.startswith("cb") for name in self._sensor_ids]

@@ -131,6 +131,27 @@ def test_a_concentrator_that_repeats_a_frame_leaves_no_breaker_trusted():
     assert [reading.quality for reading in pmu.list_readings("cb")] == [0, *[Quality.QUESTIONABLE] * 2]
 
 
+def test_a_delayed_angle_keeps_its_time_after_an_unsynchronized_frame():
+    pmu, angles = Pmu(), {}
+    for index in range(40):
+        pmu.now_us += 14_625  # With the harness's 1 ms, that is exact in TIME_BASE.
+        time_us = START_US + 15_625 * (index - 20)
+        angles[time_us] = math.degrees(index / 64)
+        pmu.receive_data(pmu.create_data((100.0, index / 64), 0x2000 * (index == 5), time_us=time_us))
+    del angles[START_US + 15_625 * (5 - 20)]
+    assert {item.time_us: item.value for item in pmu.list_readings("angle") if not item.quality} == pytest.approx(
+        angles
+    )
+
+
+def test_a_dead_bus_with_an_angle_sensor_is_not_frozen():
+    pmu = Pmu()
+    for index in range(40):
+        pmu.advance_time(0.5)
+        pmu.receive_data(pmu.create_data((100.0 + index, index / 64) if index < 26 else (0.0, 0.0)))
+    assert [pmu.get_value(name) for name in ("v", "angle", "cb")] == [0, None, CLOSED]
+
+
 @pytest.mark.parametrize("is_fragmented", [False, True])
 def test_the_third_configuration_scales_and_rotates_once(is_fragmented):
     connection = Connection(C37118Device(name="d", host="h", configuration_frame=3), ROWS)

@@ -142,6 +142,15 @@ def test_announced_events_are_read_at_once_but_a_stuck_announcement_causes_no_lo
     assert outstation.respond(b"", 0x02) == []
 
 
+def test_events_without_a_time_do_not_count_while_more_are_announced():
+    outstation = Outstation()
+    assert outstation.respond(IS_CLOSED, 0x02) == [READ_EVENTS]
+    confirmed_us = outstation.session.confirmed_us
+    outstation.respond(HAS_OPENED, 0x02)
+    assert outstation.get_newest("cb")[1:] == (OPEN, Quality.CLOCK_UNSYNCHRONIZED)
+    assert outstation.session.confirmed_us == confirmed_us
+
+
 def test_an_unknown_object_among_events_is_a_loss(outstation):
     assert outstation.respond(bytes.fromhex("630117 01 00 00") + HAS_OPENED) == [READ_ALL]
     assert outstation.get_value("cb") is None

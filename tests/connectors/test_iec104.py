@@ -135,6 +135,35 @@ def test_the_end_of_initialization_voids_only_that_station_and_is_followed_by_an
     assert INTERROGATION in rtu.advance_time(0.5)
 
 
+@pytest.mark.parametrize(("rows", "station"), [(["cb,g,1,1"], 9), (["cb,g,1,1", "cb-2,g,1,2"], 0xFFFF)])
+def test_the_end_of_initialization_of_the_whole_device_voids_its_points(rows, station):
+    rtu = Rtu(rows)
+    rtu.send_asdu(3, b"\x02")
+    rtu.send_asdu(70, b"\0", 0, 4, station)
+    assert rtu.get_value("cb") is None
+
+
+@pytest.mark.parametrize(("is_answered", "expected"), [(False, None), (True, OPEN)])
+def test_an_event_without_a_time_counts_only_after_a_silence_that_is_no_stall(is_answered, expected):
+    rtu = Rtu()
+    rtu.send_asdu(3, b"\x02")
+    rtu.end_interrogation()
+    assert TEST_ACTIVATION in rtu.advance_time(0.2) + rtu.advance_time(0.9)
+    if is_answered:
+        rtu.receive_data(TEST_CONFIRMATION)
+    rtu.send_asdu(3, b"\x01", cause=3)
+    assert rtu.get_value("cb") == expected
+
+
+@pytest.mark.parametrize("cause", [2, 5, 20, 21])
+def test_a_value_that_no_running_interrogation_has_requested_may_have_been_queued(cause):
+    rtu = Rtu()
+    rtu.send_asdu(3, b"\x01")
+    rtu.end_interrogation()
+    rtu.send_asdu(3, b"\x02", cause=cause)
+    assert rtu.get_newest("cb")[1:] == (CLOSED, Quality.CLOCK_UNSYNCHRONIZED)
+
+
 @pytest.mark.parametrize("is_refused", [True, False])
 def test_a_station_that_refuses_or_ignores_an_interrogation_is_voided(is_refused):
     rtu = Rtu(poll_interval_s=0)

@@ -35,13 +35,15 @@ class Station(Connection):
         self.points.add_samples(1)
         return time_us
 
-    def send_snapshot(self, values, time_us=None):
+    def send_snapshot(self, values, time_us=None, is_drained=True):
         self.now_us += 1000
         self.points.begin_snapshot(1)
         for address, value in values.items():
             age_s = None if time_us is None else (self.now_us + 1000 - time_us) / 1e6
             self.send_sample(address, value, age_s, flags=IS_POLLED)
         self.points.finish_snapshot(1)
+        if is_drained:
+            self.points.confirm_drained()
 
     def wait(self, duration_s):
         self.now_us += round(duration_s * 1e6)
@@ -98,6 +100,146 @@ def test_a_change_with_an_unusable_time_voids_the_earlier_value(station, age_s, 
     assert station.points.needs_snapshot
     station.send_snapshot({BREAKER: OPEN, POWER: 0})
     assert (station.get_value("cb"), station.get_value("p")) == (OPEN, 0)
+
+
+def list_good_readings(station, sensor_id, since_us):
+    return [item for item in sorted(station.list_readings(sensor_id)) if not item.quality and item.time_us >= since_us]
+
+
+def test_events_without_a_time_count_only_after_the_queue_has_drained(station):
+    station.points.declare_loss(ALL_STATIONS, Quality.COMMUNICATION_LOST, 0)
+    station.send_snapshot({BREAKER: CLOSED, POWER: 50}, is_drained=False)
+    start_us = station.now_us + 1
+    for address, value in ((BREAKER, OPEN), (POWER, 80), (POWER, 81), (BREAKER, CLOSED), (POWER, 50)):
+        station.send_sample(address, value)
+    assert list_good_readings(station, "cb", start_us) == list_good_readings(station, "p", start_us) == []
+    assert [reading.value for reading in station.list_readings("p")[-3:]] == [80, 81, 50]
+    station.points.needs_snapshot = False
+    station.points.confirm_drained()
+    assert station.points.needs_snapshot
+    station.send_sample(POWER, 51)
+    assert station.get_value("p") == 51
+    station.wait(3)  # A backlog needs no outage.
+    station.send_sample(POWER, 52)
+    assert station.get_value("p") is None
+
+
+def test_an_event_without_a_time_does_not_replace_the_poll_that_has_overtaken_it(station):
+    station.send_snapshot({BREAKER: CLOSED, POWER: 52}, is_drained=False)
+    station.send_sample(POWER, 51)
+    assert station.get_value("p") is None
+    station.send_sample(POWER, 52)
+    station.send_sample(POWER, 53)
+    assert station.get_value("p") == 53
+
+
+@pytest.mark.parametrize("lag_count", [0, 10])
+def test_a_link_that_is_never_silent_is_judged_by_its_polls(lag_count):
+    addresses = range(2, 8)
+    station = Station([f"p{address},g,{address}" for address in addresses])
+    for step in range(1, 40):
+        station.wait(0.5)
+        for address in addresses:
+            station.send_sample(address, step - lag_count)
+        assert step < 10 or station.get_value("p2") == (None if lag_count else step)
+        if step % 4 == 0:
+            station.send_snapshot(dict.fromkeys(addresses, step), is_drained=False)
+
+
+def test_a_queued_event_keeps_its_time_behind_a_newer_poll(station):
+    station.send_sample(POWER, 51, age_s=0.3)
+    station.wait(2)
+    station.send_snapshot({BREAKER: CLOSED, POWER: 53}, is_drained=False)
+    time_us = station.send_sample(POWER, 52, age_s=1.5)
+    assert [item.value for item in list_good_readings(station, "p", time_us)] == [52, 53]
+    assert (time_us, 52, 0) in station.list_readings("p")
+
+
+def test_an_event_that_was_in_transit_with_a_poll_replaces_it(station):
+    station.send_sample(POWER, 51, age_s=0.3)
+    station.wait(2)
+    station.send_snapshot({BREAKER: CLOSED, POWER: 51}, is_drained=False)
+    station.send_sample(POWER, 52, age_s=0.3)
+    assert station.get_value("p") == 52
+
+
+def test_a_buffered_analog_value_counts_for_at_most_3_s(station):
+    station.points.declare_loss(ALL_STATIONS, Quality.COMMUNICATION_LOST, 0)
+    station.wait(60)
+    station.points.declare_loss(ALL_STATIONS, Quality.COMMUNICATION_LOST, 0)
+    times_us = [station.send_sample(POWER, 60 + step, age_s=50 - 7 * step) for step in range(5)]
+    readings = sorted(station.list_readings("p"))
+    for time_us in times_us:
+        reading, successor = [item for item in readings if item.time_us >= time_us][:2]
+        assert (reading.time_us, reading.quality, successor.quality) == (time_us, 0, Quality.QUESTIONABLE)
+        assert successor.time_us <= time_us + 3_000_000
+
+
+@pytest.mark.parametrize(("address", "sensor_id", "values"), [(POWER, "p", [64, 80, 64]), (BREAKER, "cb", [1, 2, 1])])
+def test_buffered_events_with_one_time_tag_are_stored_in_their_order(station, address, sensor_id, values):
+    station.points.declare_loss(ALL_STATIONS, Quality.COMMUNICATION_LOST, 0)
+    time_us = station.now_us + 1_000_000
+    station.wait(20)
+    for value in values:
+        station.send_sample(address, value, (station.now_us + 1000 - time_us) / 1e6)
+    readings = list_good_readings(station, sensor_id, time_us)
+    assert [item.value for item in readings] == values
+    assert len({item.time_us for item in readings}) == 3
+    assert readings[-1].time_us < time_us + 10
+
+
+def test_the_buffered_events_of_a_fast_clock_are_flagged_until_it_is_corrected(station):
+    start_us = station.now_us
+    station.send_sample(POWER, 51, age_s=-12)
+    station.points.declare_loss(ALL_STATIONS, Quality.COMMUNICATION_LOST, 0)
+    station.wait(26)
+    station.points.declare_loss(ALL_STATIONS, Quality.COMMUNICATION_LOST, 0)
+    for age_s in range(14, 0, -1):
+        station.send_sample(POWER, 60 + age_s, age_s)
+    assert list_good_readings(station, "p", start_us) == []
+    station.send_snapshot({BREAKER: CLOSED, POWER: 50})
+    station.send_sample(POWER, 52, age_s=0)
+    assert station.get_value("p") == 52
+
+
+def send_changes(station, duration_s):
+    for step in range(2 * duration_s):
+        station.wait(0.5)
+        station.send_snapshot({BREAKER: CLOSED, POWER: 51 + step})
+    assert not station.points.points["quality"].any()
+
+
+def is_frozen_within_5_s(station, value):
+    for _ in range(10):
+        station.send_snapshot({BREAKER: CLOSED, POWER: value})
+        station.wait(0.5)
+    return station.get_value("cb") is None
+
+
+def test_a_station_that_freezes_in_a_link_outage_is_found(station):
+    send_changes(station, 20)
+    station.points.declare_loss(ALL_STATIONS, Quality.COMMUNICATION_LOST, 0)
+    station.wait(6)
+    station.points.declare_loss(ALL_STATIONS, Quality.COMMUNICATION_LOST, 0)
+    assert is_frozen_within_5_s(station, 49)
+
+
+@pytest.mark.parametrize("error_s", [600, -600])
+def test_a_step_of_the_gateway_clock_does_not_affect_the_freeze_test(error_s):
+    station = Station()
+    station.clock_error_us = error_s * 1_000_000
+    send_changes(station, 4)
+    station.clock_error_us = 0
+    station.points.declare_loss(ALL_STATIONS, Quality.COMMUNICATION_LOST, 0)
+    send_changes(station, 8)
+    station.list_readings("cb").clear()  # The client flags the times of the wrong clock.
+    assert is_frozen_within_5_s(station, 49)
+
+
+def test_a_value_that_its_offset_makes_0_is_not_frozen():
+    station = Station(["cb,g,1,,", "p,g,2,0.1,-0.3"], "sensor_id,gateway_id,address,scale,offset")
+    send_changes(station, 12)
+    assert not is_frozen_within_5_s(station, 3)
 
 
 def test_device_times_can_be_ignored():

@@ -119,7 +119,9 @@ def _append_rows(
     for row in range(start, len(indices)):
         index, value, time_us = indices[row], values[row], times_us[row] if has_times else now_us
         is_plain = 0 <= index < len(traits) and not traits[index] & HAS_RULES and abs(value) <= MAX_VALUE
-        is_plain = is_plain and 0 <= qualities[row] < Quality.CLOCK_UNSYNCHRONIZED.value
+        is_plain = is_plain and 0 <= qualities[row] < Quality.FUTURE.value
+        if is_plain and qualities[row] & Quality.CLOCK_UNSYNCHRONIZED.value:  # An earlier time needs an invalidation.
+            is_plain = time_us >= max(now_us - MAX_CLOCK_LEAD_US, newest_us[index])
         is_plain = is_plain and (0 < time_us <= now_us + MAX_CLOCK_LEAD_US if has_times else newest_us[index] < now_us)
         if is_plain and traits[index] & IS_BREAKER:
             is_plain = 0 <= value <= Position.BAD.value and value % 1 == 0

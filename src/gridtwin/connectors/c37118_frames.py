@@ -9,6 +9,7 @@ from gridtwin.connectors.c37118_configuration import ANGLE, DIGITAL, MAGNITUDE, 
 from gridtwin.connectors.samples import (
     HAS_INVALID_TIME,
     HAS_TIME,
+    IS_ZERO_PHASOR,
     Record,
     SampleKind,
     read_number,
@@ -35,8 +36,8 @@ def _decode_number(data: ByteArray, position: int, is_float: bool) -> float:
 
 
 @compile_inline_kernel
-def _decode_phasor(data: ByteArray, position: int, channel: Record) -> float:
-    """Return the magnitude or the angle in radians. Both are NaN if either component is missing."""
+def _decode_phasor(data: ByteArray, position: int, channel: Record) -> tuple[float, bool]:
+    """Return the magnitude or the angle in radians, or NaN if it is missing, and whether it is the angle of a 0."""
     is_float = channel["is_float"]
     second = _decode_number(data, position + (4 if is_float else 2), is_float)
     if channel["is_polar"] and not is_float:
@@ -44,12 +45,12 @@ def _decode_phasor(data: ByteArray, position: int, channel: Record) -> float:
     else:
         first = _decode_number(data, position, is_float)
     if not (math.isfinite(first) and math.isfinite(second)):
-        return np.nan
+        return np.nan, False
     if channel["type"] == MAGNITUDE:
-        return first if channel["is_polar"] else math.sqrt(first * first + second * second)
+        return first if channel["is_polar"] else math.sqrt(first * first + second * second), False
     if first == 0 and (channel["is_polar"] or second == 0):
-        return np.nan  # A phasor of 0 has no angle.
-    return second if channel["is_polar"] else math.atan2(second, first)
+        return np.nan, True
+    return second if channel["is_polar"] else math.atan2(second, first), False
 
 
 @compile_leaf_kernel
@@ -74,11 +75,11 @@ def decode_data_frame(
         position, status = start + channel["position"], read_unsigned(data, start + channel["status_position"], 2, True)
         quality = _DATA_ERRORS[status >> 14] | (Quality.SUBSTITUTED.value if status & _IS_MODIFIED else 0)
         has_invalid_time = is_time_invalid or status & (_IS_UNSYNCHRONIZED | _IS_SORTED_BY_ARRIVAL)
-        kind = SampleKind.ANALOG.value
+        kind, is_zero_phasor = SampleKind.ANALOG.value, False
         if channel["type"] == NUMBER:
             value = _decode_number(data, position, channel["is_float"])
         elif channel["type"] == MAGNITUDE or channel["type"] == ANGLE:
-            value = _decode_phasor(data, position, channel)
+            value, is_zero_phasor = _decode_phasor(data, position, channel)
         else:
             value, kind = float(read_unsigned(data, position, 2, True) >> channel["bit"] & 1), SampleKind.SINGLE.value
             quality |= 0 if channel["type"] == DIGITAL else Quality.INVALID.value
@@ -87,7 +88,7 @@ def decode_data_frame(
             value = value if abs(value) <= 180 else (value + 180) % 360 - 180
             is_inexact = time_quality > MAX_ANGLE_TIME_QUALITY or status >> 6 & 7 > MAX_ANGLE_PMU_TIME_QUALITY
             has_invalid_time = has_invalid_time or is_inexact or status & _IS_UNLOCKED
-        flags = HAS_TIME | (HAS_INVALID_TIME if has_invalid_time else 0)
+        flags = HAS_TIME | (HAS_INVALID_TIME if has_invalid_time else 0) | (IS_ZERO_PHASOR if is_zero_phasor else 0)
         write_sample(samples[first_sample + index], channel["key"], time_us, value, kind, quality, flags)
     signature = 0
     for position in status_positions:

@@ -47,7 +47,7 @@ class Dnp3Session:
         """Of the last confirmed link frame, to recognize its retransmission."""
         self._transport_sequence = self._sequence = 0
         self._request: bytes | None = None
-        self._requested_us = now_us
+        self._requested_us = self._polled_us = now_us
         self._was_poll = False
         """Of the last finished request. Polls alternate with setup requests, so that these never delay events twice."""
         self._is_first_fragment = True
@@ -124,7 +124,7 @@ class Dnp3Session:
             self._apply_response(response, self._request == READ_ALL, now_us)
             self._sequence, self._is_first_fragment = (self._sequence + 1) % 16, control.fin
             if control.fin:
-                self._finish_request()
+                self._finish_request(bool(response.objects))
         if control.con:
             self._send_fragment(bytes([_FIRST_AND_FINAL | _IS_UNSOLICITED * control.uns | control.seq, 0]))
 
@@ -152,7 +152,7 @@ class Dnp3Session:
         if sample_count:
             self._sink.add_samples(sample_count)
 
-    def _finish_request(self) -> None:
+    def _finish_request(self, has_objects: bool) -> None:
         if self._request == READ_ALL:
             self._has_lost_events = False
             self._sink.finish_snapshot(self._device.station)
@@ -160,7 +160,10 @@ class Dnp3Session:
         if self._was_poll:
             if self._request == READ_EVENTS and self._indications & _IS_REFUSED:
                 self.request_snapshot()
-            self.confirmed_us = self._requested_us
+            self._polled_us = self._requested_us
+            if not self._indications & _HAS_EVENTS or not has_objects:  # The indications can be stuck.
+                self.confirmed_us = self._requested_us
+                self._sink.confirm_drained()
         self._request = None
 
     def _send_next_request(self, now_us: int) -> None:
@@ -174,7 +177,7 @@ class Dnp3Session:
         elif (
             self._setup_requests
             or self._has_backlog
-            or now_us >= self.confirmed_us + self._device.event_poll_interval_s * 1e6
+            or now_us >= self._polled_us + self._device.event_poll_interval_s * 1e6
         ):
             self._request = READ_EVENTS
         else:

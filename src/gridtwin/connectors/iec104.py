@@ -15,7 +15,8 @@ from gridtwin.connectors.iec104_frames import (
     decode_frames,
     is_input_type,
 )
-from gridtwin.connectors.samples import SAMPLES, DeviceError, Sink, split_key
+from gridtwin.connectors.iec104_queue import QueueMonitor
+from gridtwin.connectors.samples import ALL_STATIONS, IS_POLLED, SAMPLES, DeviceError, Sink, split_key
 from gridtwin.connectors.schedule import SnapshotSchedule
 from gridtwin.model.sensors import Quality
 
@@ -28,6 +29,7 @@ MIN_LENGTH, MAX_LENGTH = 4, 253
 START_ACTIVATION, START_CONFIRMATION, TEST_ACTIVATION, TEST_CONFIRMATION = 0x07, 0x0B, 0x43, 0x83
 END_OF_INITIALIZATION, INTERROGATION = 70, 100
 ACTIVATION, ACTIVATION_CONFIRMATION = 6, 7
+GLOBAL_STATION = 0xFFFF
 _CONTROL = struct.Struct("<BBHH")
 _ASDU_HEADER = struct.Struct("<BBBBH")
 
@@ -50,6 +52,7 @@ class Iec104Session:
         self._send_sequence = self._receive_sequence = self._acknowledged_sequence = 0
         self._send_times_us: deque[int] = deque()
         """Of the frames that the device has not acknowledged."""
+        self._queue_monitor = QueueMonitor(sink, device.acknowledgement_count, now_us)
         self._schedule = SnapshotSchedule(device.poll_interval_s)
         self._due_stations: deque[int] = deque()
         self._unconfirmed_stations = dict.fromkeys(self._stations)
@@ -65,7 +68,8 @@ class Iec104Session:
 
     def handle_tick(self, now_us: int) -> None:
         self._check_timeouts(now_us)
-        if self._probe_us is None and now_us >= self.confirmed_us + PROBE_INTERVAL_S * 1e6:
+        is_probe_due = now_us >= self.confirmed_us + PROBE_INTERVAL_S * 1e6
+        if self._probe_us is None and (is_probe_due or self._queue_monitor.needs_probe(now_us)):
             self._probe_us = now_us
             self.output += _CONTROL.pack(START, 4, TEST_ACTIVATION, 0)
         for station, time_us in list(self._interrogation_times_us.items()):
@@ -73,10 +77,11 @@ class Iec104Session:
                 self._finish_interrogation(station)
                 self._end_cycle(station, now_us)
         self._start_interrogations(now_us)
-        self._acknowledge_frames(1)
+        self._acknowledge_frames(1, now_us)
 
     def receive_data(self, data: bytes, now_us: int) -> None:
         self._check_timeouts(now_us)  # After a pause of this process, the data is of unknown age.
+        self._queue_monitor.report_silence(now_us, self._probe_us)
         data, offset = self._input + data, 0
         array = np.frombuffer(data, np.uint8)
         while offset + 2 <= len(data):
@@ -95,13 +100,17 @@ class Iec104Session:
             self._count_frames(frame_count, acknowledgement)
             if station in self._interrogation_times_us:
                 self._interrogation_times_us[station] = now_us
+            elif station >= 0:  # It answers a request that has timed out, or one of an earlier connection.
+                SAMPLES["flags"][:sample_count] &= 0xFF ^ IS_POLLED
             self._sink.add_samples(sample_count)
         self._input = data[offset:]
+        self._queue_monitor.finish_read(now_us)
         self._start_interrogations(now_us)
-        self._acknowledge_frames(self._device.acknowledgement_count)
+        self._acknowledge_frames(self._device.acknowledgement_count, now_us)
 
-    def _acknowledge_frames(self, min_count: int) -> None:
+    def _acknowledge_frames(self, min_count: int, now_us: int) -> None:
         if (self._receive_sequence - self._acknowledged_sequence) % SEQUENCE_MODULUS >= min_count:
+            self._queue_monitor.record_acknowledgement(now_us)
             self._acknowledged_sequence = self._receive_sequence
             self.output += _CONTROL.pack(START, 4, 1, self._receive_sequence << 1)
 
@@ -122,6 +131,8 @@ class Iec104Session:
             elif first == TEST_ACTIVATION:
                 self.output += _CONTROL.pack(START, 4, TEST_CONFIRMATION, 0)
             elif first == (TEST_CONFIRMATION if self._is_started else START_CONFIRMATION):
+                if self._probe_us is not None:
+                    self._queue_monitor.handle_confirmation(self._probe_us, now_us)
                 self._is_started, self.confirmed_us, self._probe_us = True, self._probe_us or self.confirmed_us, None
             else:
                 raise DeviceError(f"the control field {frame[2:].hex()} is unexpected")
@@ -135,7 +146,12 @@ class Iec104Session:
             raise DeviceError(f"an ASDU with {type_id=} and {qualifier=} cannot have {length=}")
         self._count_frames(1, second >> 1)
         if type_id == END_OF_INITIALIZATION:
-            self._sink.declare_loss(station, Quality.COMMUNICATION_LOST, now_us - self.confirmed_us)
+            # A device may announce its restart under an address of its own, which its points do not have.
+            is_whole_device = station == GLOBAL_STATION or len(self._stations) == 1
+            duration_us = now_us - self.confirmed_us
+            self._sink.declare_loss(
+                ALL_STATIONS if is_whole_device else station, Quality.COMMUNICATION_LOST, duration_us
+            )
             self.request_snapshot()
         elif type_id != INTERROGATION:
             self.skipped_count += qualifier & 0x7F
@@ -151,6 +167,7 @@ class Iec104Session:
             raise DeviceError(f"a frame has N(R)={acknowledgement}, but the next to be sent is {self._send_sequence}")
         while len(self._send_times_us) > pending_count:
             self._send_times_us.popleft()
+        self._queue_monitor.received_count += received_count
         self._receive_sequence = (self._receive_sequence + received_count) % SEQUENCE_MODULUS
 
     def _finish_interrogation(self, station: int) -> None:
@@ -183,4 +200,5 @@ class Iec104Session:
             self.output += asdu
             self._send_sequence = (self._send_sequence + 1) % SEQUENCE_MODULUS
             self._acknowledged_sequence = self._receive_sequence
+            self._queue_monitor.record_acknowledgement(now_us)
             self._send_times_us.append(now_us)

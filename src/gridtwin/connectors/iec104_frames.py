@@ -22,7 +22,8 @@ SEQUENCE_MODULUS = 1 << 15
 OBJECTS_OFFSET = 12
 """After the start, length and control fields, and the ASDU's type, qualifier, cause and common address."""
 MAX_OBJECT_COUNT = 127
-STATION_INTERROGATION, LAST_GROUP_INTERROGATION, BACKGROUND_SCAN, REQUESTED = 20, 36, 2, 5
+STATION_INTERROGATION = 20
+"""The only cause that the gateway requests. Any other, such as a background scan, may have waited in a queue."""
 
 SINGLE, DOUBLE, STEP, NORMALIZED, BARE_NORMALIZED, SCALED, FLOAT = range(1, 8)
 _ELEMENT_SIZES = np.array([0, 1, 1, 2, 3, 2, 3, 5])
@@ -101,7 +102,6 @@ def decode_frames(data: ByteArray, offset: int, sequence: int, samples: RecordAr
             if interrogated_station not in (-1, station):
                 break
             interrogated_station = station
-        is_polled = STATION_INTERROGATION <= cause <= LAST_GROUP_INTERROGATION or cause in (BACKGROUND_SCAN, REQUESTED)
         address = 0
         for index in range(count):
             if index and is_sequence:
@@ -112,7 +112,10 @@ def decode_frames(data: ByteArray, offset: int, sequence: int, samples: RecordAr
             time_us, flags = 0, HAS_TIME | HAS_INVALID_TIME if time_size else 0  # A CP24Time2a has no hour.
             if time_size == 7:
                 time_us, flags = _decode_time(data, position + size - 7)
-            key, flags = station << STATION_SHIFT | address, flags | (IS_POLLED if is_polled else 0)
+            key, flags = (
+                station << STATION_SHIFT | address,
+                flags | (IS_POLLED if cause == STATION_INTERROGATION else 0),
+            )
             write_sample(samples[sample_count + index], key, time_us, value, kind, quality | common_quality, flags)
             position += size
         acknowledgement = read_unsigned(data, offset + 4, 2) >> 1

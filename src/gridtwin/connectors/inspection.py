@@ -76,6 +76,10 @@ class _Recorder:
 
     def declare_loss(self, station: int, quality: int, duration_us: int) -> None: ...
 
+    def confirm_drained(self) -> None: ...
+
+    def record_silence(self) -> None: ...
+
     def _keep_session(self, session: Session) -> None:
         self._session = session
 

@@ -8,9 +8,9 @@ a flagged reading at the present time, as soon as its last reading may no longer
    From an outstation, an old time is that of the last change, unless the point is *continuous* or its changes are late.
 3. An event is the present value only if it is recent, its point's newest, and later than the last loss of events.
    Any other is history. It is stored at its own time, and voids the point if it contradicts the present value.
-4. A position in history proves nothing about any later time.
-5. An event with an invalid or future time is flagged. So is one without a time before its point's first snapshot,
-   since it may have been buffered. Each such change of a position is stored; flagged analog values are sampled.
+   It is stored after a reading with a later time only if it is known to be newer. Equal times keep their order.
+4. A position in history proves nothing about any later time, and an analog value nothing beyond MAX_EVENT_AGE_US.
+5. An event is flagged if its time is invalid or from a fast clock, or if it has none and may have waited in a queue.
 6. A polled value that contradicts an event that came after the request, or a newer event, voids the point.
 7. A loss of events voids the points from the last time at which the device was known to be complete.
 8. A point is voided if a snapshot omits it, or if nothing confirms it for a time. A position is voided from its last
@@ -24,78 +24,32 @@ import numpy as np
 
 from gridtwin.arrays import Int64Array, RecordArray
 from gridtwin.client.gateway_readings import MAX_VALUE
+from gridtwin.connectors import event_dating as dating
+from gridtwin.connectors import freeze_detection as freezing
+from gridtwin.connectors.point_state import MAX_EVENT_AGE_US
 from gridtwin.connectors.queues import append_reading
-from gridtwin.connectors.samples import HAS_INVALID_TIME, HAS_TIME, IS_POLLED, IS_SUMMER_TIME, Record, SampleKind
+from gridtwin.connectors.samples import (
+    HAS_INVALID_TIME,
+    HAS_TIME,
+    IS_POLLED,
+    IS_SUMMER_TIME,
+    IS_ZERO_PHASOR,
+    Record,
+    SampleKind,
+)
 from gridtwin.connectors.time_zones import convert_to_utc
 from gridtwin.jit import compile_inline_kernel, compile_leaf_kernel
 from gridtwin.model.sensors import Position, Quality
 from gridtwin.protocol.batch import MAX_CLOCK_LEAD_US
 
-MAX_EVENT_AGE_US = 3_000_000
-"""An event that took longer may have a successor that is still queued in its device."""
-MAX_LEAD_US = MAX_CLOCK_LEAD_US - 100_000
 MIN_REPEAT_INTERVAL_US = 1_000_000
 """An unchanged position is forwarded at most this often, which still keeps a periodic breaker sensor fresh."""
 ON_CHANGE_REPEAT_INTERVAL_US = 30_000_000
 """The same for a position that the client repeats by itself. It only restores one that the client has flagged."""
-MIN_CONTINUOUS_US = 10_000_000
-"""An analog point is continuous if it has changed for this long, at intervals of at most MAX_EVENT_AGE_US.
-
-It then has no deadband that would explain a constant value. An exact 0 is never continuous: devices clamp small values.
-"""
+ZERO_TOLERANCE = 1e-6
+"""Of a point's offset: the rounding error of a raw value that stands for 0."""
 MAX_READINGS_PER_SAMPLE = 3
 MAX_READINGS_PER_VOID = 2
-
-POINT_DTYPE = np.dtype(
-    [
-        ("scale", "<f8"),
-        ("offset", "<f8"),
-        ("value", "<f8"),  # With `quality`, of the reading at `reported_us`, which is the point's present one.
-        ("reported_us", "<i8"),
-        ("newest_value", "<f8"),  # With `newest_quality`, of the sample with the newest device time.
-        ("newest_us", "<i8"),
-        ("event_value", "<f8"),  # With `event_quality`, of the last event. It counts only with `has_event`.
-        ("good_value", "<f8"),  # Of the last sample without a quality flag.
-        ("continuous_from_us", "<i8"),  # With `changed_us`, the last series of changes without a long interval.
-        ("changed_us", "<i8"),
-        ("confirmed_us", "<i8"),
-        ("requested_us", "<i8"),  # Of the last snapshot.
-        ("loss_us", "<i8"),  # Events before this time may be missing.
-        ("gateway_index", "<i4"),
-        ("group_index", "<i4"),
-        ("sensor_index", "<u2"),
-        ("quality", "u1"),
-        ("newest_quality", "u1"),
-        ("event_quality", "u1"),
-        ("is_breaker", "?"),
-        ("is_repeated", "?"),  # By the client.
-        ("is_inverted", "?"),
-        ("is_discrete", "?"),  # By its last sample.
-        ("is_continuous", "?"),
-        ("is_delayed", "?"),  # An earlier sample should have had its change, and no change was recent since.
-        ("is_polled", "?"),  # A snapshot has contained it.
-        ("has_event", "?"),  # Since `requested_us`.
-        ("has_snapshot", "?"),  # Since `loss_us`.
-    ],
-    align=True,
-)
-GROUP_DTYPE = np.dtype(
-    [
-        ("max_unchanged_us", "<i8"),
-        ("max_stale_us", "<i8"),
-        ("changed_us", "<i8"),
-        ("fresh_us", "<i8"),  # The newest time of a recent sample, or the arrival of a change without one.
-        ("continuous_count", "<i4"),
-        ("gateway_index", "<i4"),
-        ("station", "<i4"),
-        ("is_outstation", "?"),  # The device measures these points itself.
-        ("has_frozen_sibling", "?"),
-        ("has_analog", "?"),
-        ("has_stale_analog", "?"),  # Since `fresh_us`.
-        ("was_frozen", "?"),  # At the last `expire_points`.
-    ],
-    align=True,
-)
 
 OUTCOMES = ("forwarded", "flagged", "unchanged", "late", "mistimed", "contradictory", "unmapped")
 FORWARDED, FLAGGED, UNCHANGED, LATE, MISTIMED, CONTRADICTORY, UNMAPPED = range(len(OUTCOMES))
@@ -123,28 +77,10 @@ def convert_value(point: Record, kind: int, value: float) -> float:
 
 
 @compile_inline_kernel
-def _is_frozen(group: Record, now_us: int) -> bool:
-    if not group["has_analog"]:
-        return bool(group["has_frozen_sibling"])
-    max_unchanged_us = group["max_stale_us"] if group["continuous_count"] else group["max_unchanged_us"]
-    is_unchanged = 0 < group["changed_us"] < now_us - max_unchanged_us
-    return bool(is_unchanged or (group["has_stale_analog"] and group["fresh_us"] < now_us - group["max_stale_us"]))
-
-
-@compile_inline_kernel
-def _record_analog_change(point: Record, group: Record, raw_value: float, now_us: int) -> None:
-    if point["changed_us"] < now_us - MAX_EVENT_AGE_US or raw_value == 0:
-        point["continuous_from_us"] = now_us
-    is_continuous = point["continuous_from_us"] <= now_us - MIN_CONTINUOUS_US
-    group["continuous_count"] += np.int64(is_continuous) - np.int64(point["is_continuous"])
-    point["changed_us"], point["is_continuous"] = now_us, is_continuous
-
-
-@compile_inline_kernel
 def _report_present(
     entries: RecordArray, lists: Int64Array, point: Record, time_us: int, value: float, quality: int
 ) -> None:
-    """Make this the point's newest reading, even if a device's clock is slightly behind that of the last one."""
+    """Make this the point's newest reading. It must be flagged, or known to be newer than the last one."""
     point["value"], point["quality"] = value, quality
     point["reported_us"] = max(time_us, point["reported_us"] + 1)
     append_reading(entries, lists, point, point["reported_us"], value, quality)
@@ -164,7 +100,7 @@ def _forward_sample(
     entries: RecordArray, lists: Int64Array, point: Record, time_us: int, value: float, quality: int
 ) -> int:
     is_unusable = quality & _UNSYNCHRONIZED != 0
-    if quality == point["quality"] and (value == point["value"] or (is_unusable and not point["is_discrete"])):
+    if quality == point["quality"] and value == point["value"]:
         if time_us < point["reported_us"] and not is_unusable:
             append_reading(entries, lists, point, time_us, value, quality)
             return LATE
@@ -180,86 +116,146 @@ def _forward_sample(
 def _store_history(
     entries: RecordArray, lists: Int64Array, point: Record, time_us: int, value: float, quality: int
 ) -> None:
+    """Rule 4. The analog values of each period of MAX_EVENT_AGE_US share the reading that ends their use."""
     append_reading(entries, lists, point, time_us, value, quality)
-    if point["is_discrete"] and not quality:
-        append_reading(entries, lists, point, time_us + 1, value, _QUESTIONABLE)  # Rule 4.
+    if quality:
+        return
+    if point["is_discrete"] or point["is_repeated"]:
+        append_reading(entries, lists, point, time_us + 1, value, _QUESTIONABLE)
+        return
+    end_us = ((time_us + 1) // MAX_EVENT_AGE_US + 1) * MAX_EVENT_AGE_US - 1  # No device's time tag equals it.
+    if end_us < point["reported_us"] and end_us != point["history_end_us"]:
+        point["history_end_us"] = end_us
+        append_reading(entries, lists, point, end_us, value, _QUESTIONABLE)
+
+
+@compile_inline_kernel
+def _record_good_sample(
+    link: Record, point: Record, group: Record, value: float, is_zero: bool, is_polled: bool, time_us: int
+) -> bool:
+    """Collect the evidence for rule 9. Return whether a polled value's time is that of its last change (rule 2)."""
+    now_us, monotonic_us, is_analog = link["now_us"], link["monotonic_us"], not point["is_discrete"]
+    is_recent, has_changed = time_us >= now_us - MAX_EVENT_AGE_US, value != point["good_value"]
+    is_old, is_steady = time_us != 0 and not is_recent, False
+    if is_polled:
+        dating.record_polled_value(link, point, value)
+    if has_changed and is_analog:
+        freezing.record_analog_change(point, group, is_zero, monotonic_us)
+        is_overdue = point["has_snapshot"] and time_us < point["confirmed_us"] - MAX_EVENT_AGE_US
+        point["is_delayed"] = is_old and (is_overdue or point["is_delayed"])
+    if time_us and is_polled and group["is_outstation"] and not (point["is_continuous"] or point["is_delayed"]):
+        is_steady = time_us == point["newest_us"] or (is_old and time_us > point["newest_us"])
+    fresh_us = monotonic_us - (now_us - time_us if time_us else 0)
+    if (is_recent and fresh_us > group["fresh_us"]) or (not time_us and has_changed and is_analog):
+        group["fresh_us"], group["has_stale_analog"] = fresh_us, False
+    elif is_old and is_analog and (is_polled or (time_us == point["newest_us"] and not has_changed)):
+        group["has_stale_analog"] |= not is_steady
+    if has_changed:
+        point["good_value"], group["changed_us"] = value, monotonic_us
+    return is_steady
+
+
+@compile_inline_kernel
+def _apply_timed_sample(
+    entries: RecordArray,
+    lists: Int64Array,
+    link: Record,
+    point: Record,
+    group: Record,
+    is_polled: bool,
+    time_us: int,
+    value: float,
+    quality: int,
+    frozen_flag: int,
+) -> tuple[int, bool]:
+    """Rule 3."""
+    now_us, is_newest, is_same_time = link["now_us"], time_us >= point["newest_us"], time_us == point["newest_us"]
+    # A device that only changes the quality, or is polled, may repeat the time of the last change.
+    is_new_change = not is_same_time or (not is_polled and value != point["newest_value"])
+    history_us = point["newest_stored_us"] + 2 if is_same_time else time_us
+    if is_newest:
+        point["newest_us"], point["newest_value"], point["newest_quality"] = time_us, value, quality
+    if is_newest and time_us >= now_us - MAX_EVENT_AGE_US and (is_polled or time_us >= point["loss_us"]):
+        is_in_order = time_us > point["reported_us"] or is_polled or quality | frozen_flag != 0
+        if not is_in_order and not point["quality"]:
+            is_in_order = value == point["value"] or dating.follows_poll(link, group, point, time_us)
+        if is_in_order:
+            outcome = _forward_sample(entries, lists, point, time_us, value, quality | frozen_flag)
+            point["confirmed_us"] = now_us
+            point["newest_stored_us"] = point["reported_us"] if outcome in (FORWARDED, FLAGGED) else time_us
+            return outcome, False
+    is_contradicted = not point["quality"] and (quality | frozen_flag != 0 or value != point["value"])
+    if is_contradicted or history_us + 1 >= point["reported_us"]:
+        _report_present(entries, lists, point, max(now_us, history_us + 2), value, quality or _QUESTIONABLE)
+    if is_new_change:
+        _store_history(entries, lists, point, history_us, value, quality | (frozen_flag if is_polled else 0))
+        point["newest_stored_us"] = history_us if is_newest else point["newest_stored_us"]
+    return LATE, point["quality"] != 0
 
 
 @compile_inline_kernel
 def _apply_sample(
     entries: RecordArray,
     lists: Int64Array,
+    link: Record,
     point: Record,
     group: Record,
     sample: Record,
     flags: int,
     time_us: int,
-    now_us: int,
 ) -> tuple[int, bool]:
-    """Return the outcome, and whether a snapshot is needed. `time_us` is in UTC, or 0 if it is invalid."""
+    """Return the outcome, and whether a snapshot is needed. `time_us` is in UTC, or 0 if it is missing or invalid."""
     value, quality = convert_value(point, sample["kind"], sample["value"]), int(sample["quality"])
     if np.isnan(value):
         value, quality = 0.0, quality | _INVALID
-    is_discrete = point["is_discrete"] = sample["kind"] != SampleKind.ANALOG
+    now_us, is_polled, is_discrete = link["now_us"], flags & IS_POLLED != 0, sample["kind"] != SampleKind.ANALOG
+    point["is_discrete"] = is_discrete
     group["has_analog"] |= not is_discrete
-    is_timed = flags & HAS_TIME != 0 and time_us != 0
-    is_recent = is_timed and now_us - MAX_EVENT_AGE_US <= time_us <= now_us + MAX_LEAD_US
+    is_mistimed = flags & HAS_TIME != 0 and not time_us
+    if time_us:
+        is_new = not quality and value != point["good_value"]
+        is_mistimed = not dating.judge_device_clock(link, group, point, time_us, not is_polled, is_new)
     is_steady = False
-    if not quality:
-        has_changed = value != point["good_value"]
-        if has_changed and not is_discrete:
-            _record_analog_change(point, group, sample["value"], now_us)
-            is_overdue = point["has_snapshot"] and time_us < point["confirmed_us"] - MAX_EVENT_AGE_US
-            point["is_delayed"] = is_timed and not is_recent and (is_overdue or point["is_delayed"])
-        if group["is_outstation"] and flags & IS_POLLED and not (point["is_continuous"] or point["is_delayed"]):
-            is_old = point["newest_us"] < time_us < now_us - MAX_EVENT_AGE_US
-            is_steady = is_timed and (is_old or time_us == point["newest_us"])  # Rule 2.
-        if (is_recent and time_us > group["fresh_us"]) or (not is_timed and has_changed and not is_discrete):
-            group["fresh_us"], group["has_stale_analog"] = time_us if is_timed else now_us, False
-        elif is_timed and not is_recent and not is_discrete and (flags & IS_POLLED or time_us == point["newest_us"]):
-            group["has_stale_analog"] |= not is_steady
-        if has_changed:
-            point["good_value"], group["changed_us"] = value, now_us
-    frozen_flag = _QUESTIONABLE if _is_frozen(group, now_us) else 0
+    if flags & IS_ZERO_PHASOR:
+        freezing.record_analog_change(point, group, True, link["monotonic_us"])
+    elif not quality:
+        is_zero = sample["value"] == 0 or abs(value) <= ZERO_TOLERANCE * abs(point["offset"])
+        past_us = time_us if time_us <= now_us + dating.MAX_LEAD_US else 0
+        is_steady = _record_good_sample(link, point, group, value, is_zero, is_polled, past_us)
+    frozen_flag = _QUESTIONABLE if freezing.is_frozen(group, link["monotonic_us"]) else 0
 
-    if flags & IS_POLLED:
+    if is_polled:
         point["is_polled"], point["has_snapshot"], point["confirmed_us"] = True, True, now_us
         if not quality:
             is_overtaken = point["event_quality"] != 0 or (is_discrete and value != point["event_value"])
-            is_outdated = is_timed and is_discrete and time_us < point["newest_us"] and value != point["newest_value"]
+            is_outdated = is_discrete and 0 < time_us < point["newest_us"] and value != point["newest_value"]
             if (point["has_event"] and is_overtaken) or is_outdated:  # Rule 6.
                 _forward_sample(entries, lists, point, now_us, value, _QUESTIONABLE)
                 return CONTRADICTORY, not is_outdated
             if point["has_event"] and not is_discrete and not point["quality"]:
                 return UNCHANGED, False  # The event may be the newer one.
-        if is_discrete or quality or is_steady or not is_timed:
+        if is_discrete or quality or is_steady or not time_us:
             return _forward_sample(entries, lists, point, now_us, value, quality | frozen_flag), False
 
-    is_same_time, is_newest = time_us == point["newest_us"], time_us >= point["newest_us"]
-    if is_timed and is_same_time and value == point["newest_value"] and quality == point["newest_quality"]:
+    is_repetition = value == point["newest_value"] and quality == point["newest_quality"]
+    if time_us and time_us == point["newest_us"] and is_repetition:
         return UNCHANGED, False
-    if not flags & IS_POLLED:
-        point["has_event"], point["event_value"], point["event_quality"] = True, value, quality
+    if not is_polled:
+        point["event_value"], point["event_quality"] = value, quality
+        point["has_event"] = point["is_event_source"] = True
 
-    if not flags & HAS_TIME and point["has_snapshot"]:
-        point["confirmed_us"] = now_us
-        return _forward_sample(entries, lists, point, now_us, value, quality | frozen_flag), False
-    if not is_timed or time_us > now_us + MAX_LEAD_US:  # Rule 5.
+    if is_mistimed:  # Rule 5.
         _forward_sample(entries, lists, point, now_us, value, quality | _UNSYNCHRONIZED)
-        return MISTIMED if flags & HAS_TIME else FLAGGED, is_discrete
-
-    if is_newest:
-        point["newest_us"], point["newest_value"], point["newest_quality"] = time_us, value, quality
-    quality |= frozen_flag
-    if is_newest and is_recent and (flags & IS_POLLED or time_us >= point["loss_us"]):
+        return MISTIMED, is_discrete
+    if time_us:
+        return _apply_timed_sample(entries, lists, link, point, group, is_polled, time_us, value, quality, frozen_flag)
+    if dating.can_date_by_arrival(link, point, value):
         point["confirmed_us"] = now_us
-        return _forward_sample(entries, lists, point, time_us, value, quality), False
-    if not is_same_time:  # Another quality or value for one time would void what is stored.
-        _store_history(entries, lists, point, time_us, value, quality)
-    is_contradicted = not point["quality"] and (quality != 0 or value != point["value"])
-    if is_contradicted or time_us + 1 >= point["reported_us"]:  # Rule 3.
-        _report_present(entries, lists, point, max(now_us, time_us + 2), value, quality or _QUESTIONABLE)
-    return LATE, point["quality"] != 0
+        outcome = _forward_sample(entries, lists, point, now_us, value, quality | frozen_flag)
+        return outcome, dating.needs_renewal(link)
+    link["has_undated_event"] = True
+    _forward_sample(entries, lists, point, now_us, value, quality | _UNSYNCHRONIZED)
+    return FLAGGED, is_discrete or dating.needs_renewal(link)
 
 
 @compile_leaf_kernel
@@ -269,18 +265,21 @@ def apply_samples(
     keys: Int64Array,
     points: RecordArray,
     groups: RecordArray,
+    links: RecordArray,
     counts: Int64Array,
     offsets: Int64Array,
     samples: RecordArray,
     sample_count: int,
     flag_mask: int,
     now_us: int,
+    monotonic_us: int,
 ) -> bool:
     """Queue the readings of `samples`, count their outcomes, and return whether a snapshot is needed.
 
     `keys` are sorted, with one for each row of `points`. Several points may have one key.
     """
-    needs_snapshot, row = False, 0
+    needs_snapshot, row, link = False, 0, links[0]
+    link["now_us"], link["monotonic_us"] = now_us, monotonic_us
     for index in range(sample_count):
         sample = samples[index]
         key, flags, time_us = sample["key"], sample["flags"] & flag_mask, 0
@@ -294,7 +293,7 @@ def apply_samples(
         while row < len(keys) and keys[row] == key:
             point = points[row]
             group = groups[point["group_index"]]
-            outcome, is_needed = _apply_sample(entries, lists, point, group, sample, flags, time_us, now_us)
+            outcome, is_needed = _apply_sample(entries, lists, link, point, group, sample, flags, time_us)
             counts[outcome] += 1
             needs_snapshot |= is_needed
             row += 1
@@ -309,30 +308,45 @@ def begin_snapshot(points: RecordArray, now_us: int) -> None:
 
 @compile_leaf_kernel
 def finish_snapshot(
-    entries: RecordArray, lists: Int64Array, points: RecordArray, groups: RecordArray, now_us: int
+    entries: RecordArray,
+    lists: Int64Array,
+    points: RecordArray,
+    groups: RecordArray,
+    links: RecordArray,
+    now_us: int,
+    monotonic_us: int,
 ) -> None:
     """Rules 8 and 9. An analog point that no snapshot has contained may be one that is only sent cyclically."""
+    dating.finish_comparison(links[0])
     for point in points:
         point["has_snapshot"] = True
         is_missing = point["confirmed_us"] < point["requested_us"] and (point["is_polled"] or point["is_discrete"])
         if is_missing and not point["quality"]:
             since_us = point["confirmed_us"] if point["is_discrete"] else now_us
             _void_point(entries, lists, point, Quality.COMMUNICATION_LOST.value, since_us, now_us)
-        elif not point["quality"] and _is_frozen(groups[point["group_index"]], now_us):
+        elif not point["quality"] and freezing.is_frozen(groups[point["group_index"]], monotonic_us):
             _report_present(entries, lists, point, now_us, point["value"], _QUESTIONABLE)
 
 
 @compile_leaf_kernel
 def declare_loss(
-    entries: RecordArray, lists: Int64Array, points: RecordArray, quality: int, since_us: int, now_us: int
+    entries: RecordArray,
+    lists: Int64Array,
+    points: RecordArray,
+    quality: int,
+    duration_us: int,
+    now_us: int,
+    monotonic_us: int,
 ) -> None:
     """Rule 7."""
     for point in points:
+        freezing.record_interruption(point, monotonic_us - duration_us)
         if point["reported_us"] > now_us + MAX_CLOCK_LEAD_US:  # The clock has been set back.
             point["reported_us"] = 0
         if not point["quality"]:
-            _void_point(entries, lists, point, quality, since_us, now_us)
+            _void_point(entries, lists, point, quality, now_us - duration_us, now_us)
         point["loss_us"], point["newest_us"] = now_us, 0
+        point["polled_us"] = point["poll_ahead_us"] = 0
         point["has_event"], point["has_snapshot"] = False, False
 
 
@@ -344,18 +358,10 @@ def expire_points(
     groups: RecordArray,
     max_unconfirmed_us: int,
     now_us: int,
+    monotonic_us: int,
 ) -> tuple[bool, bool]:
     """Rules 8 and 9. Return whether a group has frozen since the last call, and whether one has recovered."""
-    has_frozen = has_recovered = False
-    for group in groups:
-        group["has_frozen_sibling"] = False
-        for row in range(0 if group["has_analog"] else len(groups)):
-            other = groups[row]
-            if other["gateway_index"] == group["gateway_index"] or other["station"] == group["station"]:
-                group["has_frozen_sibling"] |= other["has_analog"] and _is_frozen(other, now_us)
-        was_frozen, group["was_frozen"] = group["was_frozen"], _is_frozen(group, now_us)
-        has_frozen |= group["was_frozen"] and not was_frozen
-        has_recovered |= was_frozen and not group["was_frozen"]
+    has_frozen, has_recovered = freezing.update_groups(groups, monotonic_us)
     for point in points:
         is_expired = point["confirmed_us"] < now_us - max_unconfirmed_us
         if (is_expired or groups[point["group_index"]]["was_frozen"]) and not point["quality"]:

@@ -29,6 +29,8 @@ HAS_INVALID_TIME = 2
 IS_SUMMER_TIME = 4
 IS_POLLED = 8
 """The sample is the device's present value, in answer to a snapshot request. Any other sample is an event."""
+IS_ZERO_PHASOR = 16
+"""The value is missing because it is the angle of a phasor of exactly 0."""
 
 MAX_SAMPLE_COUNT = 1 << 16
 SAMPLES = np.zeros(MAX_SAMPLE_COUNT, SAMPLE_DTYPE)
@@ -65,6 +67,12 @@ class Sink(Protocol):
 
     def declare_loss(self, station: int, quality: int, duration_us: int) -> None:
         """Events of the last `duration_us` may be missing."""
+
+    def confirm_drained(self) -> None:
+        """The device had no event queued when it sent what has just been read."""
+
+    def record_silence(self) -> None:
+        """The same holds for what is read next, unless the network or this process has stalled."""
 
 
 class Session(Protocol):

@@ -18,16 +18,15 @@ import uvloop
 from gridtwin.client.gateway import CentreStatus, GatewayClient
 from gridtwin.connectors import rules
 from gridtwin.connectors.config import Device, GatewayConfig, PolledDevice, load_gateway_config
-from gridtwin.connectors.device_points import DevicePoints
+from gridtwin.connectors.device_points import DevicePoints, recover_events
 from gridtwin.connectors.event_log import EventLog
 from gridtwin.connectors.link import Link
 from gridtwin.connectors.metrics import serve_metrics
 from gridtwin.connectors.point_list import PointList, read_point_list
 from gridtwin.connectors.queues import QueuedReadings, ReadingQueues
-from gridtwin.connectors.samples import ALL_STATIONS, Session
+from gridtwin.connectors.samples import Session
 from gridtwin.connectors.warmup import warm_up_kernels
 from gridtwin.errors import InvalidInputError, UnavailableError
-from gridtwin.model.sensors import Quality
 from gridtwin.protocol.batch import Batch
 from gridtwin.runtime.logs import configure_logging
 from gridtwin.runtime.process import freeze_heap, raise_open_file_limit
@@ -253,8 +252,7 @@ class GatewayService:
 
     def _recover_events(self) -> EventLog | None:
         """Open the event log, and report what a crash has left in it like buffered events. PMUs have no events."""
-        readers = (reader for reader in self.readers if isinstance(reader.link.device, PolledDevice))
-        if not (devices := {reader.points.device_id: reader.points for reader in readers}):
+        if not (devices := [reader.points for reader in self.readers if isinstance(reader.link.device, PolledDevice)]):
             return None
         # The spools of these gateways are locked. Another one may have been the first in an earlier point list.
         paths = [self._get_spool_path(gateway_id, "events") for gateway_id in self._point_list.gateway_ids]
@@ -264,14 +262,7 @@ class GatewayService:
         for reader in self.readers:
             if isinstance(reader.link.device, PolledDevice) and reader.link.device.sync_events:
                 reader.link.call_when_synced = partial(event_log.call_when_synced, reader.points.device_id)
-        for points in devices.values():
-            points.event_log = event_log
-            points.declare_loss(ALL_STATIONS, Quality.COMMUNICATION_LOST, 0)
-        for device_id, sample_count, received_us in event_log.load_events():
-            if device_id in devices:
-                devices[device_id].apply_samples(sample_count, received_us)
-        for points in devices.values():
-            points.declare_loss(ALL_STATIONS, Quality.COMMUNICATION_LOST, 0)
+        recover_events(event_log, devices)
         return event_log
 
     async def _release_events(self, event_log: EventLog) -> None:

@@ -1,0 +1,107 @@
+"""The evidence on when an event happened: how long it can have waited in its device, and whether that clock is right.
+
+A device may answer a poll ahead of its queued events, so an answer proves nothing about them. The queue is *drained*
+if the session says so, or if the events have already delivered the changes that a snapshot shows.
+"""
+
+from gridtwin.connectors.point_state import MAX_EVENT_AGE_US
+from gridtwin.connectors.samples import Record
+from gridtwin.jit import compile_inline_kernel
+from gridtwin.protocol.batch import MAX_CLOCK_LEAD_US
+
+MAX_LEAD_US = MAX_CLOCK_LEAD_US - 100_000
+MIN_COMPARED_COUNT = 4
+"""Fewer polled values can equal old events by chance."""
+MIN_MATCH_RATIO = 4
+"""Changes that are still queued, against those delivered in MAX_EVENT_AGE_US, give the delay as a fraction of that."""
+RENEWAL_AGE_US = 2_400_000
+"""An event without a time requests a snapshot if the queue was last drained this long ago, until the proof is twice as
+old as it may be. More polls would only delay a real backlog."""
+AGE_WINDOW_US = 10_000_000
+MIN_TIMELY_US = 120_000_000
+"""Without a proof of a drained queue, recent times clear a clock after this long. A delay that equals the clock's error
+for so long is implausible."""
+
+
+@compile_inline_kernel
+def record_polled_value(link: Record, point: Record, value: float) -> None:
+    """Call it for a sample without a quality flag, before `good_value` changes."""
+    is_ahead = value != point["good_value"]
+    if point["is_event_source"] and point["has_snapshot"] and not point["is_discrete"]:
+        is_delivered = value != point["polled_value"] and point["changed_us"] >= link["monotonic_us"] - MAX_EVENT_AGE_US
+        if not link["matched_count"] and not link["unmatched_count"]:
+            link["compared_us"] = link["now_us"]
+        link["unmatched_count"] += is_ahead
+        link["matched_count"] += is_delivered and not is_ahead
+    point["polled_value"], point["polled_us"] = value, link["now_us"]
+    if is_ahead:
+        point["poll_ahead_us"] = link["now_us"]
+
+
+@compile_inline_kernel
+def finish_comparison(link: Record) -> None:
+    """This is the only proof on a link that is never silent."""
+    if link["matched_count"] + link["unmatched_count"] >= MIN_COMPARED_COUNT:
+        if link["matched_count"] >= MIN_MATCH_RATIO * link["unmatched_count"]:
+            link["drained_us"] = max(link["drained_us"], link["compared_us"] - 1)
+        link["matched_count"] = link["unmatched_count"] = 0
+
+
+@compile_inline_kernel
+def is_prompt(link: Record, point: Record) -> bool:
+    """Return whether an event that arrives now has waited for at most MAX_EVENT_AGE_US, and follows every loss."""
+    return bool(link["drained_us"] >= max(link["now_us"] - MAX_EVENT_AGE_US, point["loss_us"]) or not link["has_queue"])
+
+
+@compile_inline_kernel
+def _follows_silence(link: Record, point: Record, time_us: int) -> bool:
+    """Return whether an event that arrives now is prompt, and has entered the queue after what arrived at `time_us`."""
+    return bool(is_prompt(link, point) and max(link["drained_us"], link["silent_us"]) >= time_us)
+
+
+@compile_inline_kernel
+def can_date_by_arrival(link: Record, point: Record, value: float) -> bool:
+    """For an event without a time. It must also not be a predecessor of a polled value that has overtaken it."""
+    if value == point["polled_value"]:
+        point["poll_ahead_us"] = 0
+    return bool(point["has_snapshot"] and _follows_silence(link, point, point["poll_ahead_us"]))
+
+
+@compile_inline_kernel
+def needs_renewal(link: Record) -> bool:
+    return bool(RENEWAL_AGE_US < link["now_us"] - link["drained_us"] < 2 * MAX_EVENT_AGE_US)
+
+
+@compile_inline_kernel
+def judge_device_clock(link: Record, group: Record, point: Record, time_us: int, is_event: bool, is_new: bool) -> bool:
+    """Record a sample's valid time, and return whether the device's clock may be right.
+
+    A fast clock's old times look right, so only a recent time of a change that cannot have waited lifts the verdict.
+    """
+    age_us, monotonic_us = link["now_us"] - time_us, link["monotonic_us"]
+    if age_us < -MAX_LEAD_US:
+        group["is_clock_fast"], group["untimely_us"] = True, monotonic_us
+    elif not is_event:
+        group["is_clock_fast"] &= not (is_new and point["has_snapshot"] and age_us <= MAX_EVENT_AGE_US)
+    elif age_us > MAX_EVENT_AGE_US:
+        group["untimely_us"] = monotonic_us
+    elif not is_prompt(link, point):
+        timely_us = min(monotonic_us - group["untimely_us"], link["now_us"] - point["loss_us"])
+        group["is_clock_fast"] &= timely_us < MIN_TIMELY_US
+    else:
+        group["is_clock_fast"] = False
+        if group["age_window_us"] < monotonic_us - AGE_WINDOW_US:
+            group["previous_min_age_us"] = group["min_age_us"] if group["age_window_us"] else age_us
+            group["min_age_us"], group["age_window_us"] = age_us, monotonic_us
+        group["min_age_us"] = min(group["min_age_us"], age_us)
+    return not group["is_clock_fast"]
+
+
+@compile_inline_kernel
+def follows_poll(link: Record, group: Record, point: Record, time_us: int) -> bool:
+    """Return whether an event is newer than the point's polled value, although its time precedes that one's arrival.
+
+    The lowest age of the group's prompt events is what the transmission and a slow clock add, without a queue.
+    """
+    min_age_us = min(group["min_age_us"], group["previous_min_age_us"], MAX_CLOCK_LEAD_US)
+    return bool(time_us + min_age_us >= point["polled_us"] or _follows_silence(link, point, point["polled_us"]))
