@@ -117,6 +117,16 @@ def test_a_silent_gateways_settings_expire_with_its_readings():
     assert get_setting(timeline.advance(4.5), "generator")["label"] != Label.OBSERVED
 
 
+def test_a_silent_gateways_settings_are_withheld_with_its_positions():
+    timeline = start_timeline()
+    timeline.advance(6)
+    unknown_count = (timeline.advance(0.5).breakers["label"] == Label.UNKNOWN).sum()
+    timeline.silent_gateways.add("g4")
+    while ((state := timeline.advance(0.25)).breakers["label"] == Label.UNKNOWN).sum() == unknown_count:
+        assert get_setting(state, "generator")["label"] == Label.OBSERVED
+    assert get_setting(state, "generator")["label"] == Label.UNKNOWN
+
+
 def test_a_version_without_a_frame_reports_no_position():
     timeline = start_timeline()
     timeline.change_setting("tap", -5)

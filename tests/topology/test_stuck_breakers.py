@@ -7,9 +7,11 @@ import pytest
 
 from gridtwin.model.assembly import build_system
 from gridtwin.model.sensors import Position, SensorKind
+from gridtwin.model.shard_map import create_initial_map
 from gridtwin.model.state import Label, Reason, ValueFlag
 from gridtwin.simulator.placement import create_sensors
 from gridtwin.simulator.substations import add_substations
+from gridtwin.telemetry.crew_reports.watches import create_watches
 from gridtwin.topology.groups import SwitchGroups
 from tests.estimation.support import load_grid
 from tests.topology.scenarios import move_to_new_gateway
@@ -123,3 +125,12 @@ def test_inferred_position_has_the_age_of_its_flow(has_sensor):
     case.is_present[case.find_sensors(SensorKind.BREAKER, disconnector)] = False
     row = get_position(case, estimate_offline(case), disconnector)
     assert (row["reason"], row["evidence_age_us"]) == (Reason.INFERRED_FROM_FLOWS, 3_000_000)
+
+
+def test_crew_report_of_a_switch_watches_the_meter_of_its_bay():
+    system = create_substations("single_busbar", "case30", 1)
+    case, (node, *switches) = create_switched_case(system), find_feeder(system)
+    meters = set(case.find_sensors(SensorKind.P_INJECTION_MW, node).tolist())
+    breakers = [case.find_breaker(switch, 0) for switch in switches]
+    for watch in create_watches(system, breakers, create_initial_map(1, 1)):
+        assert meters <= set(watch.analog_sensors)

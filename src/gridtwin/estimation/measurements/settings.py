@@ -12,6 +12,7 @@ from gridtwin.estimation.compilation import (
 from gridtwin.estimation.measurements.expiry import MAX_LIVE_SILENCE_US
 from gridtwin.estimation.network.layout import Tables
 from gridtwin.model.frame import Frame
+from gridtwin.model.gateways import GatewayStatus
 from gridtwin.model.grid import Branches
 from gridtwin.model.sensors import MAX_READING_AGE_US, SETTING_KINDS
 from gridtwin.model.settings import (
@@ -145,6 +146,11 @@ class ReportedSettings(Struct):
             table[free_name] = is_unknown & (table[free_name] | ~table[unknown_name])
             table[unknown_name] = is_unknown
         return is_changed
+
+    def find_silent_rows(self, gateway_status: ByteArray) -> BoolArray:
+        """Return the settings whose sensors are all on gateways with a `gateway_status` of SILENT or EXPIRED."""
+        is_reporting = gateway_status[self._sensor_gateway] < GatewayStatus.SILENT.value
+        return np.bincount(self.sensor_setting[is_reporting], minlength=len(self.rows)) == 0
 
     def find_reported_rows(self, is_selected: BoolArray) -> IndexArray:
         """Return the table row of the reported position of each selected tap or shunt that has one."""

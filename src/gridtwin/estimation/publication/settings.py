@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, FloatArray, IndexArray, Int64Array, RecordArray
+from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array, RecordArray
 from gridtwin.columns import Columns
 from gridtwin.estimation.compilation import compile_entry
 from gridtwin.estimation.measurements.settings import ReportedSettings
@@ -109,11 +109,14 @@ class SettingLabeller:
             find_critical_taps(tables, structure, self._taps)
         self._tap_test_period = period
 
-    def add_settings(self, state: State, as_of_us: int, parameters: RecordArray = NO_PARAMETERS) -> State:
+    def add_settings(
+        self, state: State, as_of_us: int, gateway_status: ByteArray | None, parameters: RecordArray = NO_PARAMETERS
+    ) -> State:
         """Return `state` with its settings, and with the sensors whose position the flows contradict as rejected.
 
         `parameters` (SETTING_DTYPE) are the estimated parameters that differ from the reported or the model's. One that
-        not every plausible explanation needs is UNKNOWN.
+        not every plausible explanation needs is UNKNOWN. A live attempt passes `gateway_status`, and then withholds
+        the reports of silent gateways, as it does their positions.
         """
         reports = self._reports
         if parameters is not self._parameters:
@@ -127,6 +130,9 @@ class SettingLabeller:
         for index in self._suspects:
             self._test_position(rows, index, self._parameters)
         label_generators(self._units, self._buses, state.buses, state.energized, rows)
+        if gateway_status is not None and (is_silent := reports.find_silent_rows(gateway_status)).any():
+            is_silent &= rows["label"] == _OBSERVED
+            rows[["value", "sigma", "label", "reason", "flags"]][is_silent] = np.nan, np.nan, 0, _NO_EVIDENCE, 0
         rejections = state.rejections
         if record_conflicts(rows, self._conflict_since_us, as_of_us):
             rejections = self._add_rejections(rejections, rows["flags"] & _CONFLICT != 0)

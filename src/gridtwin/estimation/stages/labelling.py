@@ -100,9 +100,10 @@ class Labeller:
             builder, (frame.breakers, frame.excluded), builder.rejections, tie_table, as_of_us, tables[3]
         )
         state = State(*tables, builder.rejections, NO_PARAMETERS)
+        gateway_status = builder.gateways.status if is_live else None
         if progress.has_failed:
             self._label_failure(tie_table, tables)
-            return self._settings.add_settings(state, as_of_us)
+            return self._settings.add_settings(state, as_of_us, gateway_status)
         _label_values(area, structure, tie_table, len(builder.rejections), tables)
         if builder.loadings.has_current_ratings:
             builder.loadings.write_loadings(area.tables, tie_table, state.buses, state.branches)
@@ -115,7 +116,7 @@ class Labeller:
         self._settings.test_taps(area.tables, structure, as_of_us, is_live)
         has_parameters = explainer.conclusion is not None or self.has_corrected_tie
         parameters = builder.list_parameters(explainer.findings) if has_parameters else NO_PARAMETERS
-        return self._settings.add_settings(state, as_of_us, parameters)
+        return self._settings.add_settings(state, as_of_us, gateway_status, parameters)
 
     def _finish_solve(self, structure: Structure, tie_table: RecordArray) -> None:
         area, explainer = self._area, self._explainer

@@ -1,4 +1,4 @@
-"""Finds the points whose readings are evidence on a breaker: its statuses, and the analogs at its branch's buses."""
+"""Finds the points whose readings are evidence on a breaker: its statuses, and the analogs around its branch."""
 
 from collections import defaultdict
 from collections.abc import Sequence
@@ -6,8 +6,10 @@ from typing import NamedTuple
 
 import numpy as np
 
+from gridtwin.arrays import IndexArray
 from gridtwin.model.catalog import get_branch_keys, list_element_keys, list_units
-from gridtwin.model.grid import get_end_buses
+from gridtwin.model.graph import find_components
+from gridtwin.model.grid import Grid, get_end_buses
 from gridtwin.model.sensors import ELEMENT_TYPES, ElementType, SensorKind, Side
 from gridtwin.model.shard_map import ShardMap
 from gridtwin.model.system import System, get_gateway_areas
@@ -45,18 +47,31 @@ class Watch(NamedTuple):
     """Those that `analog_sensors` had before a move. Their later readings count only once they are forwarded."""
 
 
+def _list_watched_buses(grid: Grid, branch_index: IndexArray) -> list[IndexArray]:
+    """Return each branch's buses. A switch has all that switches can join to them: its bay's meter is elsewhere."""
+    ends, is_switch = get_end_buses(grid), grid.branches.switch_kind > 0
+    if not is_switch[branch_index].any():
+        return list(ends[branch_index])
+    component = find_components(len(grid.buses), *ends[is_switch].T)[1]
+    return [
+        np.flatnonzero(component == component[ends[row, 0]]).astype(np.int32) if is_switch[row] else ends[row]
+        for row in branch_index.tolist()
+    ]
+
+
 def create_watches(system: System, breakers: Sequence[int], shard_map: ShardMap) -> list[Watch]:
     """It reads every sensor once, so call it in a thread, for many `breakers` at once."""
     grid, sensors, keys = system.grid, system.sensors, system.keys
     branches, branch_index = grid.branches, system.breakers.branch_index[breakers]
-    end_buses = get_end_buses(grid)[branch_index]
+    watched_buses = _list_watched_buses(grid, branch_index)
+    end_buses = np.concatenate([branch_index[:0], *watched_buses])
     element_buses = branches.from_bus_index, branches.to_bus_index, *(item[2] for item in list_units(grid))
     elements = np.concatenate([np.flatnonzero(np.isin(buses, end_buses)) for buses in element_buses])
     rows = np.flatnonzero(np.isin(sensors.element_index, np.append(elements, end_buses)))
     home_buses = find_home_buses(grid, sensors.kind[rows], sensors.element_index[rows], sensors.side[rows])
     is_status, gateway_areas = sensors.kind[rows] == SensorKind.BREAKER, get_gateway_areas(system)
     watches = []
-    for breaker, buses in zip(breakers, end_buses, strict=True):
+    for breaker, buses in zip(breakers, watched_buses, strict=True):
         watch = Watch(defaultdict(list), set(), [], set(), {}, [])
         is_watched = np.where(is_status, system.sensor_target_index[rows] == breaker, np.isin(home_buses, buses))
         for row in rows[is_watched].tolist():
