@@ -4,9 +4,13 @@ import pytest
 
 from tests.topology.scenarios import run_scenario
 
+REGRESSION_SEEDS = (393, 447, 514)
 
-@pytest.mark.parametrize("first_seed", range(0, 60, 10))
-def test_published_positions_and_energizations_hold_in_all_positions_that_the_readings_allow(first_seed):
-    for seed in range(first_seed, first_seed + 10):
+
+@pytest.mark.parametrize(
+    "seeds", [*(range(start, start + 10) for start in range(0, 60, 10)), REGRESSION_SEEDS], ids=str
+)
+def test_published_positions_and_energizations_hold_in_all_positions_that_the_readings_allow(seeds):
+    for seed in seeds:
         for scenario, case, state in run_scenario(seed):
             assert not scenario.list_violations(case, state), f"{seed=}"

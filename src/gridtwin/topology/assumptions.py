@@ -14,10 +14,12 @@ from gridtwin.topology.cells import CONTRADICTED, INFERRED, NO_EVIDENCE, OBSERVE
 from gridtwin.topology.connectivity import (
     FRESH,
     OVERRIDE,
+    clear_counts,
     find_far_side,
     get_group,
     is_assumed,
     read_positions,
+    sum_counts,
     trace_components,
 )
 from gridtwin.topology.frames import is_usable
@@ -29,7 +31,6 @@ from gridtwin.topology.positions import (
     FROM_FLOWS,
     Readings,
     StateTables,
-    get_flow_age,
     has_power_reading,
     is_significant,
     write_assumption,
@@ -38,12 +39,22 @@ from gridtwin.topology.positions import (
 _ASSUMED, _OVERRIDE_REASON = int(Reason.ASSUMED), int(Reason.OVERRIDE)
 
 
+@compile_inline
+def _get_power_age(terminal: RecordArray, readings: Readings) -> int:
+    """Return the age of the newest reading that shows a flow of power at `terminal`, or NO_AGE_US."""
+    age_us = NO_AGE_US
+    for row in (terminal["p_row"], terminal["q_row"]):
+        if has_power_reading(readings, row):
+            age_us = min(age_us, int(readings.quantities[row].oldest_age_us))
+    return age_us
+
+
 @compile_helper
 def _select_paths(group: Group, scratch: Scratch, reports: RecordArray, origin: int, age_us: int) -> None:
     """Set `verdicts` for the switches on the paths by which power could reach or leave the component `origin`.
 
-    They cross only assumed openings, and those that crews reported before the reading with `age_us`. `is_needed`
-    marks the components with a branch or a source.
+    They cross no opening that a crew has reported after the reading with `age_us`. `is_needed` marks the components
+    with a branch or a source.
     """
     visits, is_selected, is_growing = scratch.visits, scratch.verdicts, True
     is_selected[: len(group.switches)] = False
@@ -55,9 +66,9 @@ def _select_paths(group: Group, scratch: Scratch, reports: RecordArray, origin: 
         for index in range(len(group.switches)):
             switch, report = group.switches[index], reports[group.switches[index].breaker]
             first, second = visits[visits[switch.from_node].component], visits[visits[switch.to_node].component]
-            is_soft = is_assumed(switch, report) or (report.evidence == OVERRIDE and report.evidence_age_us > age_us)
+            is_passable = report.evidence != OVERRIDE or report.evidence_age_us > age_us
             is_new = first.component != second.component and not is_selected[index]
-            if is_soft and is_new and (first.is_marked or second.is_marked):
+            if is_passable and is_new and (first.is_marked or second.is_marked):
                 is_selected[index] = is_growing = True
                 for visit in (first, second):
                     visit.is_marked, visit.degree = visit.is_marked or not visit.first_count, visit.degree + 1
@@ -111,17 +122,15 @@ def find_refuted_openings(tables: AreaTables, scratch: Scratch, readings: Readin
         for terminal in group.terminals:
             visits[visits[terminal.node].component].is_needed |= terminal.kind == BRANCH_END or terminal.is_source
         for terminal in group.terminals:
-            component, age_us = int(visits[terminal.node].component), NO_AGE_US
+            component = int(visits[terminal.node].component)
             if visits[component].is_needed and visits[component].terminal_count > 1:
                 continue
-            for row in (terminal.p_row, terminal.q_row):
-                if has_power_reading(readings, row):
-                    age_us = min(age_us, int(readings.quantities[row].oldest_age_us))
+            age_us = _get_power_age(terminal, readings)
             if age_us == NO_AGE_US or _may_status_explain(group, scratch, reports, component, age_us):
                 continue
             _select_paths(group, scratch, reports, component, age_us)
             for index in range(len(group.switches)):
-                if scratch.verdicts[index]:
+                if scratch.verdicts[index] and reports[group.switches[index].breaker].evidence != FRESH:
                     omitted[group.switches[index].breaker], is_found = OPEN, True
     return is_found
 
@@ -168,6 +177,18 @@ def _review_openings(
             _withdraw_claim(switch, report, int(omitted[switch.breaker]), row)
 
 
+@compile_inline
+def _get_bridge_power_age(group: Group, scratch: Scratch, readings: Readings, far_node: int) -> int:
+    """Return `_get_power_age` of a terminal that is alone on its side of the bridge above `far_node`, or NO_AGE_US."""
+    far, age_us = scratch.visits[far_node], NO_AGE_US
+    total = scratch.visits[far.component]
+    if far.first_count == 1:
+        age_us = _get_power_age(group.terminals[far.second_count], readings)
+    if total.first_count - far.first_count == 1:
+        age_us = min(age_us, _get_power_age(group.terminals[total.second_count - far.second_count], readings))
+    return age_us
+
+
 @compile_helper
 def _review_closings(
     group: Group, scratch: Scratch, readings: Readings, omitted: ByteArray, state: StateTables
@@ -177,19 +198,25 @@ def _review_closings(
         row = state.breakers[group.switches[index].breaker]
         scratch.positions[index] = OPEN if row.position == OPEN and row.reason != _OVERRIDE_REASON else CLOSED
     trace_components(group, scratch, False)
-    age_us = -1
+    clear_counts(group, scratch)
+    for index, terminal in enumerate(group.terminals):  # For a single terminal, the sum of the indices is its index.
+        scratch.visits[terminal.node].first_count += 1
+        scratch.visits[terminal.node].second_count += index
+    sum_counts(group, scratch)
     for index in range(len(group.switches)):
         switch, has_flow, is_measured = group.switches[index], False, False
         row, report = state.breakers[switch.breaker], readings.reports[switch.breaker]
         for cell in state.branches[switch.branch, :4]:
             if is_significant(cell, readings.min_power_mw):
                 has_flow, is_measured = True, is_measured or cell.label == OBSERVED
-        is_bridge = find_far_side(group, scratch, index) >= 0
-        if _get_claim(row, report) == CLOSED and not (is_bridge or is_measured):
+        far_node = find_far_side(group, scratch, index)
+        if _get_claim(row, report) == CLOSED and far_node < 0 and not is_measured:
             _withdraw_claim(switch, report, int(omitted[switch.breaker]), row)
-        elif row.reason == _ASSUMED and switch.normal_position == CLOSED and is_bridge and has_flow:
-            age_us = age_us if age_us >= 0 else get_flow_age(group, readings)
-            row.position, row.label, row.reason, row.evidence_age_us = CLOSED, INFERRED, FROM_FLOWS, age_us
+        elif row.reason == _ASSUMED and switch.normal_position == CLOSED and far_node >= 0 and has_flow:
+            # The estimated flow alone may follow from the assumption, as that of a line or a shunt does.
+            age_us = _get_bridge_power_age(group, scratch, readings, far_node)
+            if age_us != NO_AGE_US:
+                row.position, row.label, row.reason, row.evidence_age_us = CLOSED, INFERRED, FROM_FLOWS, age_us
 
 
 @compile_helper
@@ -203,8 +230,7 @@ def _flag_assumed_supplies(group: Group, scratch: Scratch, readings: Readings, s
     for node in range(len(group.nodes)):
         visits[visits[node].component].has_unknown_switch &= state.buses[group.nodes[node].bus, 0].label != OBSERVED
     for terminal in group.terminals:
-        has_power = has_power_reading(readings, terminal.p_row) or has_power_reading(readings, terminal.q_row)
-        visits[visits[terminal.node].component].has_unknown_switch &= not has_power
+        visits[visits[terminal.node].component].has_unknown_switch &= _get_power_age(terminal, readings) == NO_AGE_US
     for node in range(len(group.nodes)):
         bus = group.nodes[node].bus
         if visits[visits[node].component].has_unknown_switch and state.energized[bus].value:

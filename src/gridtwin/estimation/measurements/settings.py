@@ -150,7 +150,7 @@ class ReportedSettings(Struct):
     def find_silent_rows(self, gateway_status: ByteArray) -> BoolArray:
         """Return the settings whose sensors are all on gateways with a `gateway_status` of SILENT or EXPIRED."""
         is_reporting = gateway_status[self._sensor_gateway] < GatewayStatus.SILENT.value
-        return np.bincount(self.sensor_setting[is_reporting], minlength=len(self.rows)) == 0
+        return np.asarray(np.bincount(self.sensor_setting[is_reporting], minlength=len(self.rows)) == 0)
 
     def find_reported_rows(self, is_selected: BoolArray) -> IndexArray:
         """Return the table row of the reported position of each selected tap or shunt that has one."""
