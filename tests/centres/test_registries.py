@@ -192,7 +192,7 @@ def test_api_nodes_may_change_the_model_only_with_a_partner():
     ("record", "hashes", "expected_us"),
     [
         (None, "a", 0),
-        (None, "ab", 2000),
+        (None, "ab", 1),
         (StampRecord(5, 1, {"b": 7}), "a", 5),
         (StampRecord(5, 1, {"b": 7, "c": 9}), "ab", 7),
         (StampRecord(5, 1, {"b": 7, "c": 9}), "abc", 7),

@@ -53,9 +53,11 @@ class RecordingCluster(Cluster):
                 await writer.renew_replacements(self.is_partner_behind)
         return rows
 
-    def copy_records(self, partner):
+    async def copy_records(self, partner):
         since_us = self.now_us - MAX_OVERRIDE_DURATION_US
-        self.records += [item for item in partner.records if item.created_at_us > since_us and item not in self.records]
+        for record in [item for item in partner.records if item.created_at_us > since_us and item not in self.records]:
+            await self.create_writer().renew_last_write(record)
+            self.records.append(record)
         self.is_partner_behind = False
 
 
@@ -97,8 +99,8 @@ async def create_partitioned_pair(duration_days=0):
 
 
 async def assert_no_report_after_partition(north, south):
-    north.copy_records(south)
-    south.copy_records(north)
+    await north.copy_records(south)
+    await south.copy_records(north)
     for centre in (north, south):
         assert await centre.run_days(12) == [[]] * 24
         assert centre.restart_log().list_records() == []
@@ -114,8 +116,9 @@ async def test_replaced_report_does_not_return_after_a_long_partition(partition_
     await assert_no_report_after_partition(north, south)
 
 
-@pytest.mark.parametrize("outage_days", [6, pytest.param(8, marks=pytest.mark.xfail(strict=True, reason="O42"))])
+@pytest.mark.parametrize("outage_days", [6, 8, 30])
 async def test_withdrawn_report_does_not_return_after_an_outage_of_the_withdrawing_centre(outage_days):
+    """O42."""
     north, south = await create_partitioned_pair()
     await south.run_days(outage_days)
     north.now_us = south.now_us
@@ -129,7 +132,7 @@ async def test_renewed_withdrawal_does_not_replace_a_later_report_of_the_partner
     await south.write_override(report := replace(south.report, **times_us), south.report.created_at_us)
     await south.run_days(11)
     await north.run_days(12)
-    north.copy_records(south)
+    await north.copy_records(south)
     assert await north.run_days(10) == [[(report.created_at_us, Position.OPEN)]] * 20
 
 

@@ -33,7 +33,9 @@ class PartnerLink:
         await self._transport.close()
 
     async def fetch_overrides(self, digests: dict[str, int]) -> wire.OverridesReply:
-        return await self._call(wire.OVERRIDES_PATH, wire.OverridesReply, body=wire.OverridesQuery(digests))
+        return await self._call(
+            wire.OVERRIDES_PATH, wire.OverridesReply, body=wire.OverridesQuery(digests, accepts_partial=True)
+        )
 
     async def request_copy(self) -> None:
         await self._call(wire.COPY_PATH, bool, body={})

@@ -6,14 +6,16 @@ One API node at a time starts a child process, which does what `gridtwin model a
 import asyncio
 import contextlib
 import time
+from functools import partial
 
 import msgspec
 import structlog
+from msgspec.structs import replace
 
 from gridtwin.centres.link import PartnerLink
 from gridtwin.errors import UnavailableError
 from gridtwin.protocol.centres import ModelReply
-from gridtwin.rollout.stamps import read_stamp
+from gridtwin.rollout.stamps import read_stamp, update_partner_state
 from gridtwin.runtime.config import ClusterConfig
 from gridtwin.runtime.context import NodeContext
 from gridtwin.runtime.launcher import bind_to_parent, get_module_command
@@ -43,15 +45,24 @@ class ModelCopier:
         self._context, self._link = context, link
         self._failure, self._retry_at_s = "", 0.0
 
-    async def follow_partner(self) -> None:
-        """Raises UnavailableError while the models differ."""
+    async def follow_partner(self, copied_until_us: int) -> None:
+        """`copied_until_us` is that of the node's OverrideCopier. Raises UnavailableError while the models differ."""
+        update_state = partial(update_partner_state, self._context)
+        await update_state(lambda state: replace(state, copied_until_us=max(state.copied_until_us, copied_until_us)))
         own = await read_stamp(self._context)
-        other = await self._link.fetch_model()
+        try:
+            other = await self._link.fetch_model()
+        except UnavailableError:
+            await update_state(lambda state: replace(state, failed_stamp_us=state.stamp_us))
+            raise
+        await update_state(lambda state: replace(state, stamp_us=other.stamp_us))
         is_different = other.model_hash != own.model_hash
         self.is_behind = is_different and other.stamp_us > own.stamp_us
         if other.stamp_us > own.stamp_us and time.monotonic() >= self._retry_at_s and await self._take_turn():
             self._failure = await self._run_child(other)
             self._retry_at_s = time.monotonic() + RETRY_DELAY_S * bool(self._failure)
+            if self._failure:
+                await update_state(lambda state: replace(state, failed_stamp_us=other.stamp_us))
         if self.is_behind:
             raise UnavailableError(
                 f"the partner has a newer model{self._failure and ', whose copy failed: '}{self._failure}"

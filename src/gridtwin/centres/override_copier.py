@@ -76,6 +76,11 @@ class _Lease(NamedTuple):
 class OverrideCopier:
     def __init__(self, source: OverrideSource, partner: PartnerOverrides, get_time_us: Callable[[], int]) -> None:
         self.problem: str | None = "no pull has finished yet"
+        self.copied_until_us = 0
+        """The latest entry time among the partner's records, as of the last complete pull."""
+        self._newest_stored_us = 0
+        self._later_records: list[PortableOverride] = []
+        """Those of the last pull that are dated ahead of this centre's clock."""
         self._source, self._partner, self._get_time_us = source, partner, get_time_us
         self._leases: list[_Lease] = []
         self._digests: dict[str, int] = {}
@@ -93,6 +98,17 @@ class OverrideCopier:
             for lease in self._leases
             if lease.model_hash == model_hash
         )
+
+    def require_no_later_record(self, record: PortableOverride) -> None:
+        """Refuse a write that an earlier one at the partner would replace, because a faster clock has dated that."""
+        for other in self._later_records:
+            time_us = other.override.entered_at_us
+            if _get_target(other) == _get_target(record) and time_us >= record.override.created_at_us:
+                raise UnavailableError(
+                    f"the partner centre has an override of this target with created_at={format_time(time_us)}, ahead "
+                    "of this centre's clock, so nothing was changed; enter it at the partner",
+                    1.0,
+                )
 
     async def wait_until_copied(self) -> bool:
         """Rule 3, after a write. Return whether the partner has it."""
@@ -152,34 +168,67 @@ class OverrideCopier:
             raise UnavailableError(f"the partner's clock differs from this centre's by {offset_us / 1e6:+.0f} s")
         if problems:
             raise UnavailableError(next(iter(problems.values())))
+        if reply.problem is not None:
+            raise UnavailableError(f"at the partner, {reply.problem}")
+        self.copied_until_us = self._newest_stored_us
         end_us = started_us + round(LEASE_DURATION_S * 1e6)
         lease = _Lease(view.model_hash, self._first_as_of_us, end_us, started_s + LEASE_DURATION_S)
         self._leases = [*(item for item in self._leases if item.end_s > started_s), lease]
 
     async def _store_records(self, view: OverrideView, records: list[PortableOverride]) -> dict[PortableOverride, str]:
         """Return why each record that is still missing could not be stored."""
-        if not (records := _omit_cancelled(records)):
+        records, latest_us = _omit_cancelled(records), self._get_time_us() + MAX_LEAD_US
+        self._later_records = [
+            item for item in records if item.override.created_at_us > latest_us and not item.override.is_cancelled
+        ]
+        if not records:
             return {}
         own = await view.list_buckets({}, min(record.override.created_at_us for record in records))
-        missing = set(records).difference(*own.records.values())
-        problems, latest_us = {}, self._get_time_us() + MAX_LEAD_US
+        stored = {replace(record, location_hash=0) for items in own.records.values() for record in items}
+        missing = {record for record in records if replace(record, location_hash=0) not in stored}
+        problems, later_records = {}, set(self._later_records)
         for count, record in enumerate(missing, 1):
             if count % YIELD_RECORD_COUNT == 0:
                 await asyncio.sleep(0)
             if not view.has_sensor(record):
                 problems[record] = f"an override is for sensor_id={record.sensor_id!r}, which differs in this model"
-            elif record.override.created_at_us > latest_us and record.override.is_cancelled is not True:
+            elif record in later_records:
                 time = format_time(record.override.created_at_us)
                 problems[record] = f"an override has created_at={time}, ahead of this centre's clock"
-        # Newest first, so that no version applies a report without the withdrawal that came with it.
-        for group in _split_by_rank(missing - problems.keys()):
-            for start in range(0, len(group), MAX_CONCURRENT_APPEND_COUNT):
-                await asyncio.gather(*map(view.append_record, group[start : start + MAX_CONCURRENT_APPEND_COUNT]))
+        problems |= await _append_records(view, missing - problems.keys())
+        entry_times_us = (
+            item.override.entered_at_us for item in records if item not in problems and not item.override.is_cancelled
+        )
+        self._newest_stored_us = max([self._newest_stored_us, *entry_times_us])
         # Another node may have stored the others a moment ago.
         times_us = [record.override.created_at_us for record in records if not record.override.is_cancelled]
         newest_us = max((time_us for time_us in times_us if time_us <= latest_us), default=0)
         self._first_as_of_us = max(self._get_time_us() + VISIBILITY_DELAY_US, newest_us)
         return problems
+
+
+async def _append_records(view: OverrideView, records: Iterable[PortableOverride]) -> dict[PortableOverride, str]:
+    """Return the cause of each failure, which affects only the records of the same target."""
+    problems: dict[PortableOverride, str] = {}
+    target_problems: dict[object, str] = {}
+
+    async def append_record(record: PortableOverride) -> None:
+        if (target := _get_target(record)) not in target_problems:
+            try:
+                return await view.append_record(record)
+            except UnavailableError as error:
+                target_problems[target] = str(error)
+        problems[record] = target_problems[target]
+
+    # Newest first, so that no version applies a report without the withdrawal that came with it.
+    for group in _split_by_rank(records):
+        for start in range(0, len(group), MAX_CONCURRENT_APPEND_COUNT):
+            await asyncio.gather(*map(append_record, group[start : start + MAX_CONCURRENT_APPEND_COUNT]))
+    return problems
+
+
+def _get_target(record: PortableOverride) -> object:
+    return record.sensor_id if record.override.kind == "suppression" else (record.element_id, record.side)
 
 
 def _omit_cancelled(records: list[PortableOverride]) -> list[PortableOverride]:
@@ -196,9 +245,10 @@ def _split_by_rank(records: Iterable[PortableOverride]) -> list[list[PortableOve
     """Return the newest record of each kind and element, and then all others."""
     newest: dict[object, PortableOverride] = {}
     others = []
-    for record in sorted(records, key=lambda item: (-item.override.created_at_us, item.sensor_id)):
-        target = record.sensor_id if record.override.kind == "suppression" else (record.element_id, record.side)
-        if record.override.is_cancelled or newest.setdefault(target, record) is not record:
+    for record in sorted(
+        records, key=lambda item: (-item.override.entered_at_us, -item.override.created_at_us, item.sensor_id)
+    ):
+        if record.override.is_cancelled or newest.setdefault(_get_target(record), record) is not record:
             others.append(record)
     return [list(newest.values()), others]
 

@@ -61,7 +61,7 @@ class Pairing:
                 group.create_task(self._repeat("overrides", self._check_overrides))
                 group.create_task(self._repeat("alarms", self._copy_alarm_commands))
                 group.create_task(self._repeat("credentials", self._copy_credentials))
-                group.create_task(self._repeat("model", self._models.follow_partner, MODEL_POLL_INTERVAL_S))
+                group.create_task(self._repeat("model", self._copy_model, MODEL_POLL_INTERVAL_S))
         finally:
             SYNCHRONIZED.clear()
             await self._link.close()
@@ -89,6 +89,9 @@ class Pairing:
     async def _check_overrides(self) -> None:
         if self.overrides.problem is not None:
             raise GridtwinError(self.overrides.problem)
+
+    async def _copy_model(self) -> None:
+        await self._models.follow_partner(self.overrides.copied_until_us)
 
     async def _copy_credentials(self) -> None:
         order = self._context.security.credentials.registry.order

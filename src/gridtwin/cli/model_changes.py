@@ -28,16 +28,15 @@ def apply_model(
     """Change the model of a running cluster at one version boundary. Applying the old files undoes a change."""
     import asyncio
 
-    from gridtwin.cli.registry_changes import upgrade_if_needed
+    from gridtwin.cli.registry_changes import create_editor, upgrade_if_needed
     from gridtwin.errors import InvalidInputError
     from gridtwin.log.administration import fetch_memberships
     from gridtwin.model.catalog import PointCatalog
     from gridtwin.model.importers.system import read_cluster_model
-    from gridtwin.model.times import get_system_time_us
     from gridtwin.rollout.apply import ModelRollout
     from gridtwin.rollout.difference import compare_models, format_differences
     from gridtwin.rollout.overrides import OverrideGuard
-    from gridtwin.rollout.stamps import announce_change
+    from gridtwin.rollout.stamps import choose_stamp_us, read_partner_state, read_stamp
     from gridtwin.rollout.successor import build_successor
     from gridtwin.runtime.config_file import load_config
     from gridtwin.runtime.status import require_one_release
@@ -60,6 +59,7 @@ def apply_model(
         context = create_context(cluster)
         rollout = ModelRollout(context, timeout_s, print_progress)
         base, previous = await rollout.read_active_model()
+        await rollout.retry_request(create_editor(cluster).fetch_registry)  # The directory's may name no partner.
         system = await asyncio.to_thread(build_successor, previous, grid, sensor_table)
         if not (differences := await asyncio.to_thread(compare_models, previous, system)):
             typer.echo(f"No difference from the active model {previous.content_hash}")
@@ -75,11 +75,17 @@ def apply_model(
         if added_ids:
             await upgrade_if_needed(cluster)
         memberships = await rollout.retry_request(lambda: fetch_memberships(cluster.store, config))
-        await rollout.retry_request(lambda: announce_change(context, system.content_hash, get_system_time_us()))
-        activation = await rollout.apply_model(base, system, overrides)
+        own = await rollout.retry_request(lambda: read_stamp(context))
+        partner_state = await rollout.retry_request(lambda: read_partner_state(context))
+        stamp_us = choose_stamp_us(own.stamp_us, partner_state, context.clock.get_time_us())
+        activation = await rollout.apply_model(base, system, overrides, stamp_us)
         typer.echo(f"Model {system.content_hash} is active from version {activation.first_version}")
         if (partner := cluster.security.credentials.registry.partner) is not None:
-            typer.echo(f"Centre {partner.name} copies it by itself; `gridtwin centre status` shows when it has")
+            typer.echo(
+                f"Centre {partner.name} keeps its newer model, which replaces this one as soon as it can be copied"
+                if stamp_us < partner_state.stamp_us
+                else f"Centre {partner.name} copies it by itself; `gridtwin centre status` shows when it has"
+            )
         if added_ids:
             await rollout.retry_request(_prepare_gateway_profiles(config_path, cluster, added_ids, system, memberships))
 

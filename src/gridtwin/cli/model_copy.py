@@ -18,7 +18,7 @@ from gridtwin.model.system import System
 from gridtwin.rollout.apply import ModelRollout
 from gridtwin.rollout.difference import compare_models
 from gridtwin.rollout.overrides import OverrideGuard
-from gridtwin.rollout.stamps import adopt_stamp, announce_change, read_stamp
+from gridtwin.rollout.stamps import adopt_stamp, read_stamp
 from gridtwin.rollout.successor import build_successor
 from gridtwin.runtime.logs import configure_logging
 from gridtwin.runtime.priority import Priority, set_priority
@@ -43,7 +43,7 @@ async def _download_model(security: Security, model_hash: str, directory: Path) 
 
 
 async def _copy_model(job: CopyJob, cluster: Connections) -> None:
-    context, (model_hash, stamp_us) = create_context(cluster), msgspec.structs.astuple(job.model)
+    context, (model_hash, stamp_us, copied_until_us) = create_context(cluster), msgspec.structs.astuple(job.model)
     rollout = ModelRollout(context, TIMEOUT_S, lambda message: logger.info("model_copy", progress=message))
     base, previous = await rollout.read_active_model()
     if (await read_stamp(context)).stamp_us >= stamp_us:
@@ -54,12 +54,17 @@ async def _copy_model(job: CopyJob, cluster: Connections) -> None:
         system = await asyncio.to_thread(build_successor, previous, source.grid, source.sensors)
         if await asyncio.to_thread(compare_models, previous, system):
             await require_one_release(job.config, cluster.peers, "change the model")
-            # The administrator has accepted that at the partner.
+            # The administrator has accepted the end of the overrides that the partner had.
             guard = OverrideGuard(
-                context, base, previous, system, lambda lines: logger.warning("overrides_end", lines=lines)
+                context,
+                base,
+                previous,
+                system,
+                lambda lines: logger.warning("overrides_end", lines=lines),
+                copied_until_us,
             )
-            await rollout.retry_request(lambda: announce_change(context, system.content_hash, stamp_us, is_copy=True))
-            await rollout.apply_model(base, system, guard)
+            await rollout.retry_request(guard.review_overrides)
+            await rollout.apply_model(base, system, guard, stamp_us)
             return
     await adopt_stamp(context, previous.content_hash, stamp_us)
 

@@ -23,11 +23,15 @@ class PortableOverride(msgspec.Struct, frozen=True, array_like=True):
     side: str | None
     override: Override
     """Its `sensor_index` is 0."""
+    location_hash: int = 0
+    """Of the sensor's gateway and its element's buses, which its ID does not imply. Release 0.5.0 sends none."""
 
 
 class OverridesQuery(msgspec.Struct):
     digests: dict[str, int]
     """Of the buckets whose records the caller has, by the keys of an earlier reply."""
+    accepts_partial: bool = False
+    """A caller of release 0.5.0 ignores `OverridesReply.problem`."""
 
 
 class OverridesReply(msgspec.Struct):
@@ -39,6 +43,8 @@ class OverridesReply(msgspec.Struct):
     """Of the buckets whose digests differ from the query's."""
     time_us: int = 0
     """The cluster time of the centre that answers."""
+    problem: str | None = None
+    """Why some buckets are missing."""
 
 
 class AlarmsReply(msgspec.Struct):
@@ -68,3 +74,5 @@ class ModelReply(msgspec.Struct, frozen=True):
     model_hash: str
     stamp_us: int
     """Orders the runs of `model apply` at both centres. A copy of a model keeps its stamp."""
+    copied_until_us: int | None = None
+    """The answering centre has had the caller's overrides that were entered up to then. Release 0.5.0 sends none."""

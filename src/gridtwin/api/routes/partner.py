@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Literal
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from gridtwin.alarms.copying import list_handled
 from gridtwin.api.routing import Call, Parameters, RouteTable
@@ -12,7 +13,7 @@ from gridtwin.centres.credential_copier import answer_query
 from gridtwin.errors import DataDeletedError, UnavailableError
 from gridtwin.model.storage import MANIFEST_NAME
 from gridtwin.protocol import centres as wire
-from gridtwin.rollout.stamps import read_stamp
+from gridtwin.rollout.stamps import read_partner_state, read_stamp
 
 MAX_QUERY_BYTES = 2 * 2**20
 MAX_ARCHIVED_PAGE_COUNT = 10
@@ -36,6 +37,8 @@ async def list_override_buckets(call: Call, body: wire.OverridesQuery) -> wire.O
     view = await call.services.open_view()
     reply = await view.list_buckets(body.digests)
     await call.services.overruled_reports.add_bucket(view, body.digests, reply)
+    if reply.problem is not None and not body.accepts_partial:
+        raise UnavailableError(reply.problem)
     return reply
 
 
@@ -70,7 +73,8 @@ async def get_credentials(call: Call, body: wire.CredentialsQuery) -> wire.Crede
 @routes.add("GET", wire.MODEL_PATH, role=None)
 async def get_model_stamp(call: Call) -> wire.ModelReply:
     """Return the active model's hash and stamp."""
-    return await read_stamp(call.services.context)
+    context = call.services.context
+    return replace(await read_stamp(context), copied_until_us=(await read_partner_state(context)).copied_until_us)
 
 
 @routes.add("GET", wire.MODEL_FILE_PATH, role=None, media_types=("application/octet-stream",))
