@@ -1,11 +1,15 @@
 """The order of a rolling upgrade, and the commands that wait for its end."""
 
+import asyncio
+from types import SimpleNamespace
+
 import pytest
 
-from gridtwin.cluster import control
+from gridtwin.cluster import control, upgrade_order
 from gridtwin.cluster.control import connect_to_nodes
 from gridtwin.errors import InvalidInputError
 from gridtwin.runtime import status
+from tests.polling import TIMEOUT_S
 
 
 async def test_action_is_refused_while_a_node_has_another_release(running_cluster, monkeypatch):
@@ -24,3 +28,25 @@ async def test_nodes_that_decode_versions_are_upgraded_before_the_workers(runnin
     await control.restart_nodes(running_cluster.config, names, report_progress=messages.append)
     restarted = [message.split()[1] for message in messages if message.startswith("Restarting")]
     assert restarted == ["api-0", "1", "sequencer-0"], messages
+
+
+async def test_a_worker_does_not_start_while_a_node_of_an_earlier_release_decodes_versions(
+    running_cluster, monkeypatch
+):
+    """A506."""
+    config, providers, has_status = running_cluster.config, {}, asyncio.Event()
+
+    def add_status(name, provider):
+        providers[name] = provider
+        has_status.set()
+
+    monkeypatch.setattr(upgrade_order, "get_release", lambda: "99.0.0")
+    async with connect_to_nodes(config) as peers, asyncio.timeout(TIMEOUT_S):
+        context = SimpleNamespace(config=config, peers=peers, add_status=add_status, status_providers=providers)
+        task = asyncio.create_task(upgrade_order.wait_for_decoders(context))
+        await has_status.wait()
+        assert not task.done()
+        assert {config.get_node(name).role for name in providers["outdated_nodes"]()} <= {"api", "history", "whatif"}
+        monkeypatch.setattr(upgrade_order, "get_release", lambda: "0.0.1")
+        await task
+        assert not providers
