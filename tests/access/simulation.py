@@ -7,13 +7,13 @@ from types import SimpleNamespace
 from msgspec.structs import replace
 
 from gridtwin.backup import secret_files
-from gridtwin.backup.key_directory import KeyDirectory
 from gridtwin.backup.snapshots import Backup, Snapshot
 from gridtwin.cli import registry_changes
 from gridtwin.cli.connections import Connections
 from gridtwin.cluster import credential_follower
 from gridtwin.cluster.confirmation import confirm_registry, read_candidates, select_registry
 from gridtwin.cluster.credential_follower import CredentialFollower
+from gridtwin.cluster.key_directory import KeyDirectory
 from gridtwin.errors import AuthenticationError, UnavailableError
 from gridtwin.log.head.checked_store import CheckedStore
 from gridtwin.metadata.memory import MemoryStore

@@ -16,6 +16,7 @@ from gridtwin.backup.verification import find_damage
 from gridtwin.cli.connections import create_context, run_operation
 from gridtwin.cluster import durability
 from gridtwin.cluster.initialization import initialize_cluster
+from gridtwin.cluster.node_process import _create_context
 from gridtwin.cluster.supervisor import Supervisor
 from gridtwin.errors import InvalidInputError
 from gridtwin.log.entries import StreamKind, get_stream_kind
@@ -121,6 +122,17 @@ def test_a_restore_omits_the_entries_of_a_segment_that_follow_the_snapshot(locat
     earlier_counts = locations.open_backup("local").read_snapshot(1).state.entry_counts[0]
     backup = append_snapshot(locations, tmp_path / "backup", lambda _: earlier_counts)
     assert restore_reasons(backup, tmp_path / "cluster") == {"kept"}
+
+
+def test_no_node_starts_on_a_failed_restore_until_it_is_repeated(locations, tmp_path):
+    backup = append_snapshot(locations, tmp_path / "backup", lambda counts: counts | {1: 1})
+    with pytest.raises(InvalidInputError, match="lacks entries"):
+        restore_reasons(backup, tmp_path / "cluster")
+    config = replace(load_config(locations.directory / "second"), data_directory=str(tmp_path / "cluster/data"))
+    with pytest.raises(InvalidInputError, match="only a part of a backup"):
+        _create_context(config, config.get_node("log-0-0"))
+    assert restore_reasons(backup, tmp_path / "cluster", snapshot_number=1) == {"kept", "abandoned"}
+    _create_context(config := load_config(tmp_path / "cluster"), config.get_node("log-0-0"))
 
 
 def test_the_verification_finds_entries_that_no_segment_has(locations, tmp_path):

@@ -164,3 +164,17 @@ def test_any_commands_and_copies_converge_and_then_change_nothing(north, south, 
     south.copy_from(north, 60)
     assert north.states == south.states
     assert not north.copy_from(south, 61) + south.copy_from(north, 61)
+
+
+@pytest.mark.parametrize(("circuit_id", "expected_state"), [(7.0, "shelved"), (8.0, "unacknowledged")])
+def test_a_shelving_is_not_copied_to_a_parallel_circuit_that_has_got_the_same_id(
+    north, south, circuit_id, expected_state
+):
+    """A602."""
+    for centre in (north, south):
+        centre.raise_alarm(0)
+    north.shelve(10, 600)
+    reply = list_handled(north.table, None, get_time_us(11))
+    south.partner_alarms.apply_reply(replace(reply, circuit_ids={reply.alarms[0].id: 7.0}), get_time_us(11))
+    south.commit(south.partner_alarms.plan_copies(south.table, get_time_us(11), [0.0] * 5001 + [circuit_id]))
+    assert south.states == [expected_state]

@@ -3,18 +3,23 @@
 import asyncio
 import dataclasses
 import re
+from unittest.mock import patch
 
 import numpy as np
 import pytest
 
+from gridtwin.cli import model_changes
 from gridtwin.cli.connections import create_context, run_operation
 from gridtwin.model.assembly import build_system
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.storage import save_system
 from gridtwin.model.tables import select_rows
 from gridtwin.rollout.stamps import STAMP_KEY, read_stamp
+from gridtwin.runtime.profile import load_gateway_profiles
+from gridtwin.verification.model_edits import EditedModel
 from tests.centres.support import run_command, run_pair
 from tests.polling import wait_until
+from tests.rollout.support import save_model
 
 
 @pytest.fixture(scope="module")
@@ -81,3 +86,13 @@ def test_a_stamp_outlasts_a_move_and_the_loss_of_the_metadata_store(pair, small_
     expected_us = run_operation(config, read_stamp_us)
     run_command("shards", "move", pair.directory / "south", "--areas", 0, "--to", 1)
     assert run_operation(config, lambda cluster: read_stamp_us(cluster, deletes_record=True)) == expected_us
+
+
+def test_the_repetition_of_an_interrupted_change_gives_a_new_gateway_its_credential(pair, small_system, tmp_path):
+    model = EditedModel(small_system.grid, small_system.sensors)
+    model = model.add_sensor("v-new", "gw-new", SensorKind.VOLTAGE_PU, int(small_system.grid.buses.id[0]), 0.004)
+    path = save_model(model, tmp_path / "model")
+    with patch.object(model_changes, "_prepare_gateway_profiles", side_effect=EOFError), pytest.raises(EOFError):
+        model_changes.apply_model(pair.directory / "south", path)
+    assert "No difference" in run_command("model", "apply", pair.directory / "south", "--model", path).stdout
+    assert "gw-new" in load_gateway_profiles(pair.get_profile_path("gateways", "south"))

@@ -126,6 +126,17 @@ async def test_a_restore_keeps_the_changes_that_the_partner_has_made(centres, tm
     assert north.select_valid([revoked, issued]) == {issued}
 
 
+def test_a_reset_keeps_a_revocation_that_the_partner_has_made(centres):
+    north, south = centres
+    revoked, valid = north.issue_credential("a"), north.issue_credential("b")
+    south.copy_from(north)
+    south.change_registry(lambda registry: registry.revoke_subjects("gateway/a"))
+    copy_to_key_directories(south.verifier.signed, south.verifier.ca_certificate, print)
+    carry_over_registry(config := replace(north.config, incarnation_id="1" * 24))
+    north.verifier = Security.from_config(config).credentials
+    assert north.select_valid([revoked, valid]) == {valid}
+
+
 def test_a_restored_partner_is_dialed_at_the_addresses_with_which_it_was_paired(centres):
     """R503."""
     north, south = centres

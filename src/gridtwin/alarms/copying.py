@@ -5,7 +5,7 @@ occurrence of the same condition that overlaps it in time, if that was handled l
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from gridtwin.alarms.table import PRIORITY_RANKS, AlarmTable
 from gridtwin.alarms.timers import MAX_SAMPLE_INTERVAL_US
@@ -17,6 +17,8 @@ CLOSED_LIFETIME_US = 600_000_000
 """How long a closed alarm is kept after it was received, for a centre whose evaluation is catching up."""
 LOCAL_KINDS = ("silent_gateway", "unknown_region")
 """Their cause may be the link to one centre. If they begin at the other too, that is news."""
+
+UNKNOWN_CIRCUIT_ID = -1.0
 
 _Identity = tuple[int | str, ...]
 
@@ -30,6 +32,7 @@ class PartnerAlarms:
         self._alarms: defaultdict[_Identity, dict[int, Alarm]] = defaultdict(dict)
         self._identities: dict[int, _Identity] = {}
         self._closed_at_us: dict[int, int] = {}
+        self._circuit_ids: dict[int, float] = {}
 
     def apply_reply(self, reply: AlarmsReply, now_us: int) -> None:
         expired = (key for key, time_us in self._closed_at_us.items() if time_us < now_us - CLOSED_LIFETIME_US)
@@ -41,17 +44,29 @@ class PartnerAlarms:
                 continue  # A recurrence has replaced it.
             identity = self._identities[alarm.id] = _get_identity(alarm)
             self._alarms[identity][alarm.id] = alarm
+            if alarm.id in reply.circuit_ids:
+                self._circuit_ids[alarm.id] = reply.circuit_ids[alarm.id]
             if alarm.state == "closed":
                 self._closed_at_us[alarm.id] = now_us
 
-    def plan_copies(self, table: AlarmTable, now_us: int) -> list[Alarm]:
+    def plan_copies(self, table: AlarmTable, now_us: int, circuit_ids: Sequence[float] = ()) -> list[Alarm]:
+        """`circuit_ids` are by this centre's branch keys."""
         changed = []
         for alarm in table.open.values() if self._alarms else ():
             others = self._alarms.get(_get_identity(alarm), {}).values()
-            sources = [other for other in others if self._is_source(other, alarm, now_us)]
+            sources = [
+                other
+                for other in others
+                if self._is_same_circuit(other, alarm, circuit_ids) and self._is_source(other, alarm, now_us)
+            ]
             if sources:
                 changed.append(table.plan_handling(alarm, max(sources, key=_rank_handling)))
         return changed
+
+    def _is_same_circuit(self, other: Alarm, alarm: Alarm, circuit_ids: Sequence[float]) -> bool:
+        """Parallel circuits can have one name, and each other's IDs while the centres' models differ."""
+        circuit_id = self._circuit_ids.get(other.id)
+        return circuit_id is None or circuit_id == find_circuit_id(alarm, circuit_ids) != UNKNOWN_CIRCUIT_ID
 
     def _is_source(self, other: Alarm, alarm: Alarm, now_us: int) -> bool:
         if other.handled_at == alarm.handled_at or _rank_handling(other) < _rank_handling(alarm):
@@ -70,6 +85,7 @@ class PartnerAlarms:
     def _remove_alarms(self, ids: Iterable[int]) -> None:
         for alarm_id in ids:
             self._closed_at_us.pop(alarm_id, None)
+            self._circuit_ids.pop(alarm_id, None)
             if (identity := self._identities.pop(alarm_id, None)) is not None:
                 del self._alarms[identity][alarm_id]
                 if not self._alarms[identity]:
@@ -80,6 +96,17 @@ def list_handled(table: AlarmTable, after_revision: int | None, as_of_us: int) -
     changed = None if after_revision is None else table.list_changed(after_revision)
     alarms = (*table.closed, *table.open.values()) if changed is None else changed
     return AlarmsReply(table.revision, as_of_us, changed is None, [alarm for alarm in alarms if alarm.handled_at])
+
+
+def find_circuit_id(alarm: Alarm, circuit_ids: Sequence[float]) -> float:
+    """Return the item of `circuit_ids` for the alarm's branch, or 0 if it has none."""
+    if alarm.element_kind == "branch":
+        branch_key = int(alarm.key.split("/")[1])
+    elif alarm.branch_end is not None:
+        branch_key = alarm.branch_end[0]
+    else:
+        return 0.0
+    return circuit_ids[branch_key] if branch_key < len(circuit_ids) else UNKNOWN_CIRCUIT_ID
 
 
 def _get_identity(alarm: Alarm) -> _Identity:

@@ -5,8 +5,9 @@ from pathlib import Path
 
 from cryptography import x509
 
-from gridtwin.backup.key_directory import KeyDirectory
 from gridtwin.backup.snapshots import Backup
+from gridtwin.cluster.key_directory import KeyDirectory
+from gridtwin.cluster.partner_registries import save_for_partner
 from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.runtime.registry import SignedRegistry
 
@@ -14,7 +15,12 @@ from gridtwin.runtime.registry import SignedRegistry
 def copy_to_key_directories(
     signed: SignedRegistry, ca_certificate: x509.Certificate, report: Callable[[str], None]
 ) -> None:
-    """Write to this user's key directory, to that of the last backup and to the partner's, if they exist."""
+    """Write to this user's key directory and to that of the last backup, if they exist."""
+    if signed.registry.partner is not None:
+        try:
+            save_for_partner(signed, ca_certificate)
+        except OSError as error:
+            report(f"warning: a restore of centre {signed.registry.partner.name} could undo the change: {error}")
     directories = [KeyDirectory(ca_certificate)]
     if (target := signed.registry.backup_target) is not None:
         directories.append(KeyDirectory(ca_certificate, Path(target.key_directory)))
@@ -22,12 +28,10 @@ def copy_to_key_directories(
             report(
                 f"warning: {target.key_directory} is not on this machine; run `gridtwin backup` on the one that has it"
             )
-    directories = [directory for directory in directories if directory.path.is_dir()]
-    if (partner := signed.registry.partner) is not None and (keys := KeyDirectory(partner.authority)).path.is_dir():
-        directories.append(keys.get_partner_directory(ca_certificate))
     for directory in directories:
         try:
-            directory.save_registry(signed)
+            if directory.path.is_dir():
+                directory.save_registry(signed)
         except OSError as error:
             raise UnavailableError(
                 f"the change is made, but a restore could undo it, because {directory.path} cannot be written: {error}"

@@ -8,7 +8,6 @@ import msgspec
 from cryptography import x509
 from msgspec.structs import replace
 
-from gridtwin.backup.key_directory import KEY_DIRECTORY_VARIABLE, KeyDirectory
 from gridtwin.backup.snapshots import Backup
 from gridtwin.cluster.backup_key import BackupKey, derive_backup_key, read_backup_key
 from gridtwin.cluster.confirmation import (
@@ -20,6 +19,8 @@ from gridtwin.cluster.confirmation import (
 )
 from gridtwin.cluster.credential_upgrade import convert_current_credentials
 from gridtwin.cluster.initialization import CLIENTS_DIRECTORY_NAME
+from gridtwin.cluster.key_directory import KEY_DIRECTORY_VARIABLE, KeyDirectory
+from gridtwin.cluster.partner_registries import merge_partner_changes
 from gridtwin.cluster.registry_editor import RegistryEditor
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.files import write_file_atomically
@@ -153,17 +154,9 @@ def restore_credentials(
     paths = SecretPaths.from_config(config)
     ca_certificate = read_certificate(paths.ca_certificate)
     candidates = _find_candidates(backup, config, records, report)
-    signed_registries, is_complete = _read_recorded_registries(keys := KeyDirectory(ca_certificate), report)
+    signed_registries, is_complete = KeyDirectory(ca_certificate).read_registries(report)
     recorded = [signed.registry for signed in signed_registries]
-    candidates += recorded
-    for authority in {item.partner.authority for item in candidates if item.partner}:
-        partner_registries, is_intact = _read_recorded_registries(keys.get_partner_directory(authority), report)
-        is_complete &= is_intact
-        for other in sorted((signed.registry for signed in partner_registries), key=lambda item: item.signed_us):
-            candidates = [
-                item.merge_partner(other) if item.partner and item.partner.authority == authority else item
-                for item in candidates
-            ]
+    candidates, are_copies_intact = merge_partner_changes(candidates + recorded, report)
     registry, withdrawn = select_registry(candidates)
     paths.registry.unlink(missing_ok=True)
     retire_certificates(paths)
@@ -175,7 +168,7 @@ def restore_credentials(
     is_recorded = any(
         (item.incarnation_id, item.order) == (registry.incarnation_id, registry.order) for item in recorded
     )
-    if is_recorded and is_complete and not withdrawn:
+    if is_recorded and is_complete and are_copies_intact and not withdrawn:
         confirm_registry(config, registry)
         report(f"The credentials are {describe_registry(registry)}, which is the last change made on this machine")
     else:
@@ -189,7 +182,7 @@ def restore_credentials(
 def recover_registry(backup: Backup, paths: SecretPaths, incarnation_id: str | None, report: Report) -> None:
     """Replace the snapshot's registry by the newest that the backup or the key directory has for `incarnation_id`."""
     ca_certificate = read_certificate(paths.ca_certificate)
-    recorded, _ = _read_recorded_registries(KeyDirectory(ca_certificate), report)
+    recorded, _ = KeyDirectory(ca_certificate).read_registries(report)
     for signed in *_read_appended_registries(backup, ca_certificate, report), *recorded:
         if signed.registry.incarnation_id == incarnation_id:
             save_registry(signed, paths.registry, ca_certificate)
@@ -211,18 +204,6 @@ def _read_appended_registries(backup: Backup, ca_certificate: x509.Certificate, 
         if len(registries) == READ_REGISTRY_COUNT:
             break
     return registries
-
-
-def _read_recorded_registries(keys: KeyDirectory, report: Report) -> tuple[list[SignedRegistry], bool]:
-    """Return those of `keys`, and whether all of them are intact."""
-    registries, is_complete = [], True
-    for path in keys.list_registry_paths():
-        try:
-            registries += [signed] if (signed := read_registry(path, keys.ca_certificate)) else []
-        except InvalidInputError as error:
-            report(f"warning: {error}")
-            is_complete = False
-    return registries, is_complete
 
 
 def _find_candidates(

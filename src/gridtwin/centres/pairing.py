@@ -10,6 +10,7 @@ from prometheus_client import Gauge
 
 from gridtwin.alarms.copying import PartnerAlarms
 from gridtwin.alarms.store import AlarmStore
+from gridtwin.centres.circuits import CircuitIds
 from gridtwin.centres.credential_copier import copy_credentials
 from gridtwin.centres.link import PartnerLink
 from gridtwin.centres.model_copier import ModelCopier
@@ -33,7 +34,7 @@ class Pairing:
     """With one partner at one list of addresses."""
 
     def __init__(self, context: NodeContext, partner: Partner, source: OverrideSource, alarms: AlarmStore) -> None:
-        self.partner = partner
+        self.partner, self.circuits = partner, CircuitIds()
         self._context, self._alarm_store = context, alarms
         self._link = PartnerLink(context.security, partner)
         self.overrides = OverrideCopier(source, self._link, context.clock.get_time_us)
@@ -101,7 +102,8 @@ class Pairing:
     async def _copy_alarm_commands(self) -> None:
         reply, now_us = await self._link.fetch_alarms(self._alarms.revision), self._context.clock.get_time_us()
         self._alarms.apply_reply(reply, now_us)
-        plan = partial(self._alarms.plan_copies, now_us=now_us)
+        circuit_ids = await self.circuits.load_ids(self._context.system)
+        plan = partial(self._alarms.plan_copies, now_us=now_us, circuit_ids=circuit_ids)
         if plan(self._alarm_store.table):  # The node's evaluation keeps that table current.
             await self._alarm_store.commit_command(plan)
 

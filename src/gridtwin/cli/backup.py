@@ -61,9 +61,9 @@ def create_backup(
 def _run_backup(config_path: Path, location: str, endpoint_url: str | None, verify: bool, previous_number: int) -> int:
     """Return the number of the snapshot. `previous_number` is that of this command's last one, or 0."""
     from gridtwin.backup.create import BackupRun
-    from gridtwin.backup.key_directory import KeyDirectory
     from gridtwin.backup.verification import find_damage
     from gridtwin.cluster.durability import record_backup_time
+    from gridtwin.cluster.key_directory import KeyDirectory
     from gridtwin.errors import InvalidInputError, UnavailableError
     from gridtwin.model.times import format_time
     from gridtwin.runtime.authority import read_certificate

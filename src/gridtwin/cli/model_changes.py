@@ -39,6 +39,7 @@ def apply_model(
     from gridtwin.rollout.stamps import choose_stamp_us, read_partner_state, read_stamp
     from gridtwin.rollout.successor import build_successor
     from gridtwin.runtime.config_file import load_config
+    from gridtwin.runtime.credentials import format_subject
     from gridtwin.runtime.status import require_one_release
 
     config = load_config(config_path)
@@ -55,6 +56,17 @@ def apply_model(
                 "pass --end-overrides, and have those that still hold entered again"
             )
 
+    async def add_missing_profiles(cluster: Connections, rollout: ModelRollout, system: "System") -> None:
+        verifier, gateway_ids = cluster.security.credentials, map(bytes.decode, system.sensors.gateway_id.tolist())
+        missing_ids = {
+            name for name in gateway_ids if format_subject(name, is_gateway=True) not in verifier.registry.entries
+        }
+        if missing_ids and verifier.signed is not None:
+            memberships = await rollout.retry_request(lambda: fetch_memberships(cluster.store, config))
+            await rollout.retry_request(
+                _prepare_gateway_profiles(config_path, cluster, missing_ids, system, memberships)
+            )
+
     async def change_model(cluster: Connections) -> None:
         context = create_context(cluster)
         rollout = ModelRollout(context, timeout_s, print_progress)
@@ -63,6 +75,8 @@ def apply_model(
         system = await asyncio.to_thread(build_successor, previous, grid, sensor_table)
         if not (differences := await asyncio.to_thread(compare_models, previous, system)):
             typer.echo(f"No difference from the active model {previous.content_hash}")
+            if not dry_run:  # An earlier command may have been interrupted after the activation.
+                await add_missing_profiles(cluster, rollout, previous)
             return
         typer.echo("\n".join(format_differences(differences)))
         overrides = OverrideGuard(context, base, previous, system, review_ended_overrides)
@@ -71,10 +85,8 @@ def apply_model(
             typer.echo("Dry run: the model is valid, and nothing was changed")
             return
         await require_one_release(config, cluster.peers, "change the model")
-        added_ids = PointCatalog(system).newest_gateway_keys.keys() - PointCatalog(previous).newest_gateway_keys.keys()
-        if added_ids:
+        if PointCatalog(system).newest_gateway_keys.keys() - PointCatalog(previous).newest_gateway_keys.keys():
             await upgrade_if_needed(cluster)
-        memberships = await rollout.retry_request(lambda: fetch_memberships(cluster.store, config))
         own = await rollout.retry_request(lambda: read_stamp(context))
         partner_state = await rollout.retry_request(lambda: read_partner_state(context))
         stamp_us = choose_stamp_us(own.stamp_us, partner_state, context.clock.get_time_us())
@@ -86,8 +98,7 @@ def apply_model(
                 if stamp_us < partner_state.stamp_us
                 else f"Centre {partner.name} copies it by itself; `gridtwin centre status` shows when it has"
             )
-        if added_ids:
-            await rollout.retry_request(_prepare_gateway_profiles(config_path, cluster, added_ids, system, memberships))
+        await add_missing_profiles(cluster, rollout, system)
 
     run_operation(config, change_model)
 

@@ -6,6 +6,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from gridtwin.cluster.partner_registries import merge_partner_changes
 from gridtwin.errors import InvalidInputError
 from gridtwin.files import write_file_atomically
 from gridtwin.model.catalog import PointCatalog
@@ -90,7 +91,12 @@ def carry_over_registry(config: ClusterConfig) -> None:
     retire_certificates(paths)
     certify_nodes(config, config.nodes)
     if signed is not None:
-        confirm_registry(config, signed.registry)
+        registries, are_copies_intact = merge_partner_changes([signed.registry], lambda _: None)
+        if are_copies_intact:
+            confirm_registry(config, registries[0])
+        else:
+            save_candidates(paths, registries)
+            paths.registry.unlink()
     elif (converted := convert_cluster_key(config, ())) is not None:  # Its revocations were on the erased disks.
         save_candidates(paths, [converted])
         delete_cluster_keys(paths)

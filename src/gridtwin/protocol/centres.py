@@ -54,6 +54,8 @@ class AlarmsReply(msgspec.Struct):
     is_complete: bool
     alarms: list[Alarm]
     """Those with `handled_at`; unless `is_complete`, only those that changed after the caller's revision."""
+    circuit_ids: dict[int, float] = {}
+    """By alarm ID, the result of `find_circuit_id`. Release 0.5.0 sends none."""
 
 
 class CredentialsQuery(msgspec.Struct):

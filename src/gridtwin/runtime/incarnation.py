@@ -10,6 +10,8 @@ from gridtwin.errors import InvalidInputError
 from gridtwin.files import RESTORE_TOKEN_NAME, write_file_atomically
 from gridtwin.runtime.config import ClusterConfig
 
+INCOMPLETE_RESTORE_NAME = ".restore-incomplete"
+"""In a node's directory from before a restore writes to it until all of its data is durable."""
 _RANDOM_DIGIT_COUNT = 16
 _STAMP_PREFIX = "incarnation-"
 
@@ -47,6 +49,14 @@ def stamp_directory(directory: Path, incarnation_id: str | None) -> None:
         )
     if found_id is None and incarnation_id is not None:
         write_file_atomically(directory / f"{_STAMP_PREFIX}{incarnation_id}")
+
+
+def require_complete_restore(directory: Path) -> None:
+    if (directory / INCOMPLETE_RESTORE_NAME).exists():
+        raise InvalidInputError(
+            f"{directory} has only a part of a backup, because its restore has failed; delete this host's "
+            "cluster.toml, and repeat `gridtwin restore`"
+        )
 
 
 def has_node_data(directory: Path) -> bool:

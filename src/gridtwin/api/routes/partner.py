@@ -7,9 +7,10 @@ from typing import Literal
 from aiohttp import web
 from msgspec.structs import replace
 
-from gridtwin.alarms.copying import list_handled
+from gridtwin.alarms.copying import find_circuit_id, list_handled
 from gridtwin.api.routing import Call, Parameters, RouteTable
 from gridtwin.centres.credential_copier import answer_query
+from gridtwin.centres.pairing import Pairing
 from gridtwin.errors import DataDeletedError, UnavailableError
 from gridtwin.model.storage import MANIFEST_NAME
 from gridtwin.protocol import centres as wire
@@ -31,6 +32,12 @@ class ModelFileParameters(Parameters):
     part: Literal["description", "arrays"]
 
 
+def _get_pairing(call: Call) -> Pairing:
+    if (pairing := call.services.pairs.pairing) is None:
+        raise UnavailableError("the cluster has just been unpaired")
+    return pairing
+
+
 @routes.add("POST", wire.OVERRIDES_PATH, role=None, max_body_bytes=MAX_QUERY_BYTES)
 async def list_override_buckets(call: Call, body: wire.OverridesQuery) -> wire.OverridesReply:
     """Return the override records that the partner centre may lack."""
@@ -45,9 +52,7 @@ async def list_override_buckets(call: Call, body: wire.OverridesQuery) -> wire.O
 @routes.add("POST", wire.COPY_PATH, role=None)
 async def copy_overrides(call: Call, body: dict[str, int]) -> bool:
     """Copy the partner centre's overrides now, and answer once all are durable."""
-    if (pairing := call.services.pairs.pairing) is None:
-        raise UnavailableError("the cluster has just been unpaired")
-    await pairing.overrides.copy_now()
+    await _get_pairing(call).overrides.copy_now()
     return True
 
 
@@ -61,6 +66,8 @@ async def list_handled_alarms(call: Call, parameters: AlarmParameters) -> wire.A
     for page in range(page_count)[-MAX_ARCHIVED_PAGE_COUNT:] if reply.is_complete else ():
         with contextlib.suppress(DataDeletedError):
             reply.alarms += [alarm for alarm in (await store.read_history(page)).alarms if alarm.handled_at]
+    circuit_ids = await _get_pairing(call).circuits.load_ids(call.services.context.system)
+    reply.circuit_ids = {alarm.id: find_circuit_id(alarm, circuit_ids) for alarm in reply.alarms}
     return reply
 
 
