@@ -1,9 +1,13 @@
-"""Converts the raw segments of an archive or a backup, which never change there, to Parquet files elsewhere."""
+"""Converts the segments of an archive or a backup, which never change there, to Parquet files elsewhere."""
 
+import itertools
 import re
-from collections.abc import Iterator
+import sys
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
+from typing import NamedTuple
 
+from gridtwin.compaction.reader import expand_payloads, read_end_index
 from gridtwin.compaction.writer import compact_payloads
 from gridtwin.errors import InvalidInputError
 from gridtwin.log.entries import READING_KINDS, get_stream_kind
@@ -11,31 +15,77 @@ from gridtwin.log.segment import compute_file_checksum, get_record_bytes, read_r
 from gridtwin.model.system import System
 from gridtwin.protocol.packing import unpack_payload
 
-_OBJECT_NAME = re.compile(r"([0-7][0-9a-f]{15})-(\d{10})-([0-9a-f]{16})\.seg")
+_OBJECT_NAME = re.compile(r"([0-7][0-9a-f]{15})-(\d{10})-([0-9a-f]{16})\.(seg|parquet)")
 
 
-def convert_segments(system: System, source_directory: Path, output_directory: Path) -> Iterator[Path]:
-    """Yield each new file. Existing ones are kept, so a second call continues an interrupted one."""
-    segments = [
-        (path, match)
-        for path in sorted(source_directory.rglob("*.seg"))
-        if (match := _OBJECT_NAME.fullmatch(path.name)) and get_stream_kind(int(match[1], 16)) in READING_KINDS
-    ]
-    if not segments:
-        raise InvalidInputError(f"{source_directory} has no raw segment of readings from an archive or a backup")
+class _SegmentFile(NamedTuple):
+    stream_id: int
+    first_index: int
+    checksum: int
+    path: Path
+
+
+def convert_segments(
+    system: System,
+    source_directory: Path,
+    output_directory: Path,
+    entry_counts: Mapping[int, int] | None = None,
+    report: Callable[[str], None] = lambda _: None,
+) -> Iterator[Path]:
+    """Yield each new file. Existing ones are kept, so a second call continues an interrupted one.
+
+    Each entry is in one file. `entry_counts` are those of the streams of the cluster of `system`. Any other entry is of
+    a history that a restore has abandoned, in which its sensors' keys had other meanings.
+    """
+    if not (files := _list_files(source_directory, output_directory)):
+        raise InvalidInputError(f"{source_directory} has no segment of readings from an archive or a backup")
+    limits = dict.fromkeys((file.stream_id for file in files), sys.maxsize) if entry_counts is None else entry_counts
+    if not (own_files := [file for file in files if file.first_index < limits.get(file.stream_id, 0)]):
+        raise InvalidInputError(f"{source_directory} has only readings that this cluster has never had")
+    if len(own_files) < len(files):
+        report(f"Skipping {len(files) - len(own_files)} segments that this cluster has never had")
     output_directory.mkdir(parents=True, exist_ok=True)
-    for path, match in segments:
-        output_path = output_directory / f"{path.stem}.parquet"
-        if output_path.exists():
-            continue
-        if compute_file_checksum(path) != int(match[3], 16):
-            raise InvalidInputError(f"{path} fails its checksum; use another copy")
-        temporary_path = output_path.with_suffix(".tmp")
-        payloads = _read_payloads(path, int(match[1], 16), int(match[2]))
-        require_file_checksum(
-            temporary_path, compact_payloads(system, int(match[2]), payloads, temporary_path).checksum
+    end_indexes: dict[int, int] = {}
+    for file in own_files:
+        start_index = max(file.first_index, end_indexes.get(file.stream_id, 0))
+        output_path = output_directory / f"{file.path.stem}.parquet"
+        if not output_path.exists():
+            temporary_path = output_path.with_suffix(".tmp")
+            if not _convert_file(system, file, range(start_index, limits[file.stream_id]), temporary_path):
+                continue
+            yield temporary_path.replace(output_path)
+        end_indexes[file.stream_id] = max(start_index, read_end_index(output_path))
+
+
+def _list_files(source_directory: Path, output_directory: Path) -> list[_SegmentFile]:
+    """An output has the name of its source, so it is no source itself."""
+    excluded = output_directory.resolve()
+    paths = (path for path in source_directory.resolve().rglob("*") if path.suffix == ".seg" or path.parent != excluded)
+    files = (
+        _SegmentFile(int(match[1], 16), int(match[2]), int(match[3], 16), path)
+        for path in paths
+        if (match := _OBJECT_NAME.fullmatch(path.name))
+    )
+    return sorted(file for file in files if get_stream_kind(file.stream_id) in READING_KINDS)
+
+
+def _convert_file(system: System, file: _SegmentFile, indexes: range, output_path: Path) -> bool:
+    """Write the entries of `file` that are among `indexes`, and return whether there are any."""
+    if compute_file_checksum(file.path) != file.checksum:
+        raise InvalidInputError(f"{file.path} fails its checksum; use another copy")
+    if file.path.suffix == ".seg":
+        bounds = indexes.start - file.first_index, indexes.stop - file.first_index
+        payloads: Iterator[bytes] = itertools.islice(
+            _read_payloads(file.path, file.stream_id, file.first_index), *bounds
         )
-        yield temporary_path.replace(output_path)
+    else:
+        indexes = range(indexes.start, min(indexes.stop, read_end_index(file.path)))
+        payloads = expand_payloads(file.path, indexes, None) if indexes else iter(())
+    if (first := next(payloads, None)) is None:
+        return False
+    compacted = compact_payloads(system, indexes.start, itertools.chain([first], payloads), output_path)
+    require_file_checksum(output_path, compacted.checksum)
+    return True
 
 
 def _read_payloads(path: Path, stream_id: int, index: int) -> Iterator[bytes]:

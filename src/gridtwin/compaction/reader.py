@@ -54,10 +54,7 @@ def expand_payloads(
     try:
         with pa.BufferReader(path) if isinstance(path, bytes) else pa.OSFile(str(path)) as source:
             file = pq.ParquetFile(source)
-            version = get_format_version(file.metadata.metadata)
-            offset, size = map(int, file.metadata.metadata[INDEX_RANGE_KEY].split())
-            index_data = source.read_at(min(size, source.size()), offset)
-            batches, row_groups, verbatim_payloads = decode_index(index_data, version)
+            batches, row_groups, verbatim_payloads = _read_index(source, file)
             is_selected = np.isin(batches.entry_index, np.asarray(indexes))
             if areas is not None:
                 is_selected &= np.isin(batches.area, areas)
@@ -80,6 +77,21 @@ def expand_payloads(
     ends = offsets[np.searchsorted(batches.entry_index[selected], np.asarray(indexes), "right")].tolist()
     for index, start, end in zip(indexes, [0, *ends], ends, strict=False):
         yield verbatim_payloads.get(index) or data[start:end].tobytes()
+
+
+def read_end_index(path: Path) -> int:
+    """Return the index after the file's last entry that has a payload."""
+    try:
+        with pa.OSFile(str(path)) as source:
+            batches, _, verbatim_payloads = _read_index(source, pq.ParquetFile(source))
+    except _DECODING_ERRORS as error:
+        raise CorruptSegmentError(f"{path.name} cannot be decoded: {error}") from error
+    return max([int(batches.entry_index.max(initial=-1)), *verbatim_payloads]) + 1
+
+
+def _read_index(source: pa.NativeFile, file: pq.ParquetFile) -> tuple[Batches, list[RowGroup], dict[int, bytes]]:
+    offset, size = map(int, file.metadata.metadata[INDEX_RANGE_KEY].split())
+    return decode_index(source.read_at(min(size, source.size()), offset), get_format_version(file.metadata.metadata))
 
 
 def _write_headers(batches: Batches, selected: Int64Array, reading_count: Int64Array) -> tuple[ByteArray, Int64Array]:
