@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import shutil
+import socket
 from pathlib import Path
 
 import pytest
@@ -21,6 +22,7 @@ from gridtwin.log.entries import StreamKind, create_stream_id
 from gridtwin.log.formatting import fetch_log_statuses, format_shard
 from gridtwin.runtime.config import EstimationConfig
 from gridtwin.runtime.config_file import load_config
+from gridtwin.runtime.incarnation import has_origin
 from tests.polling import TIMEOUT_S, retry_while_unavailable
 from tests.rollout.support import run_command, wait_until
 from tests.support.credentials import create_cluster_key_secrets
@@ -122,6 +124,24 @@ async def test_a_reset_cluster_archives_below_its_own_incarnation_id(small_syste
         await require_command("cluster", "reset", config_path)
         config = load_config(config_path)
         assert config.log.archive_prefix == f"{config.incarnation_id}/"
+
+
+async def test_a_reset_cluster_checks_the_sensor_tables_of_gateways_as_a_restored_one_does(small_system, tmp_path):
+    """A601. The ingest server takes an ID with the empty origin for that of a new cluster."""
+    config_path = initialize_cluster(tmp_path, small_system, LAYOUT)
+    shutil.rmtree(tmp_path / "data")
+    await require_command("cluster", "reset", config_path)
+    assert not has_origin(load_config(config_path).incarnation_id, b"")
+
+
+async def test_a_reset_is_refused_while_a_log_node_may_be_paused(small_system, tmp_path):
+    config_path = initialize_cluster(tmp_path, small_system, LAYOUT)
+    shutil.rmtree(tmp_path / "data")
+    address = load_config(config_path).get_nodes("log")[0].rpc_address
+    with socket.create_server((address.host, address.port)):
+        status, output = await run_command("cluster", "reset", config_path)
+        assert (status, "may still be running" in output) == (1, True), output
+        await require_command("cluster", "reset", config_path, "--hosts-are-lost")
 
 
 async def test_a_reset_of_an_earlier_release_names_the_step_that_makes_its_credentials_valid(small_system, tmp_path):

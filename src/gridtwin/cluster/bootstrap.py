@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import socket
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -22,18 +23,22 @@ from gridtwin.log.head.checked_store import is_store_known_outdated
 from gridtwin.log.head.witness import fetch_head
 from gridtwin.log.membership import fetch_membership, get_initial_membership
 from gridtwin.runtime.authority import Authority
-from gridtwin.runtime.config import ClusterConfig
+from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.runtime.config_file import load_config, save_config
 from gridtwin.runtime.incarnation import assign_incarnation_id, create_incarnation_id, has_node_data, stamp_directory
 from gridtwin.runtime.metadata_store import MetadataStore
 from gridtwin.runtime.rpc import RpcPool
 from gridtwin.runtime.secret_paths import SecretPaths
 from gridtwin.runtime.security import Security
+from gridtwin.runtime.status import MAX_CONCURRENT_REQUESTS
 from gridtwin.runtime.tls_policy import is_loopback
 
 PERMIT_NAME = "bootstrap.pending"
 """Beside the administrator's cluster.toml until the cluster is bootstrapped. No export or backup has it."""
 POLL_INTERVAL_S = 0.25
+CONNECT_TIMEOUT_S = 3.0
+RESET_ORIGIN = b"reset"
+"""Unlike a new cluster, a reset one has gateways that know the sensor tables of another history, as after a restore."""
 
 
 def is_on_one_machine(config: ClusterConfig) -> bool:
@@ -81,7 +86,7 @@ def describe_first_start(config_path: Path) -> str:
     )
 
 
-async def reset_cluster(config_path: Path) -> None:
+async def reset_cluster(config_path: Path, has_lost_hosts: bool = False) -> None:
     """Begin a new incarnation without any history, with the same nodes, first model and credentials."""
     require_no_node_data(config := load_config(config_path))
     Authority(SecretPaths.from_config(config))  # Refuses a host's directory before anything is changed.
@@ -90,10 +95,40 @@ async def reset_cluster(config_path: Path) -> None:
             raise InvalidInputError(
                 f"these log nodes are still running: {', '.join(sorted(statuses))}; stop every host before a reset"
             )
+    if not has_lost_hosts:
+        await _require_closed_ports(config)
     # The loaded configuration has absolute paths, which would not be valid on other machines.
-    save_config(assign_incarnation_id(read_toml(config_path, ClusterConfig), create_incarnation_id()), config_path)
+    incarnation_id = create_incarnation_id(RESET_ORIGIN)
+    save_config(assign_incarnation_id(read_toml(config_path, ClusterConfig), incarnation_id), config_path)
     carry_over_registry(load_config(config_path))
     prepare_first_start(config_path)
+
+
+async def _require_closed_ports(config: ClusterConfig) -> None:
+    """Only a refused connection shows that a node is stopped. One that does not answer may be paused or cut off."""
+    semaphore = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
+
+    async def is_closed(node: NodeConfig) -> bool:
+        try:
+            async with semaphore, asyncio.timeout(CONNECT_TIMEOUT_S):
+                (await asyncio.open_connection(await _resolve_host(node), node.rpc_address.port))[1].close()
+        except OSError as error:
+            return isinstance(error, ConnectionRefusedError)
+        return False
+
+    nodes = config.get_nodes("log")
+    results = await asyncio.gather(*map(is_closed, nodes))
+    if hosts := sorted({node.host for node, result in zip(nodes, results, strict=True) if not result}):
+        raise InvalidInputError(
+            f"the log nodes of these hosts may still be running, so nothing was changed: {', '.join(hosts[:10])}. "
+            "If those are switched off or destroyed, pass --hosts-are-lost"
+        )
+
+
+async def _resolve_host(node: NodeConfig) -> str:
+    """Return one address, because asyncio reports the refusals of several as a plain OSError."""
+    addresses = await asyncio.get_running_loop().getaddrinfo(node.host, None, type=socket.SOCK_STREAM)
+    return str(addresses[0][4][0])
 
 
 async def bootstrap_cluster(
