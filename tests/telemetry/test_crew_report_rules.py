@@ -433,3 +433,18 @@ def test_flows_without_claims_decide_between_a_report_and_a_changed_status(is_op
     report = CrewReport(row, 1, Position.CLOSED, 2 * AS_OF_US, row, Evidence.FRESH, [])
     verdict = find_verdict(system, 0, frame, estimate_frames(system, [frame], AS_OF_US), report, AS_OF_US)
     assert verdict.outcome == expected
+
+
+def test_an_operation_before_the_first_version_with_a_report_overrules_it(world):
+    world.add_reading(STATUS, -0.5, AGREES)
+    world.advance_time(10)
+    world.add_reading(STATUS, 0.5, DIFFERS)
+    assert world.publish_versions(8).is_overruled
+
+
+def test_a_resend_from_just_before_the_report_is_no_operation_of_a_sensor_that_was_stuck_already(world):
+    for time_s, value in ((-10, AGREES), (-5, DIFFERS), (0.5, DIFFERS)):
+        world.add_reading(STATUS, time_s, value)
+    world.publish_versions(8)
+    world.add_reading(STATUS, -10, AGREES)
+    assert not world.publish_versions(8).is_overruled

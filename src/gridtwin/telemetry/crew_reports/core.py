@@ -158,9 +158,17 @@ class ReportState(msgspec.Struct, array_like=True):
     def get_cursor(self, shard: int) -> Cursor:
         """A shard that a model change adds has no earlier reading that the other shards lack."""
         if (cursor := self.cursors.get(shard)) is None:
-            start_us = min((item.as_of_us for item in self.cursors.values()), default=self.created_at_us)
+            start_us = min((item.as_of_us for item in self.cursors.values()), default=self._get_start_us())
             cursor = self.cursors[shard] = Cursor(None, start_us)
         return cursor
+
+    def _get_start_us(self) -> int:
+        """Return the time after which a first summary starts.
+
+        Only earlier statuses tell whether a differing one is an operation. Otherwise no report waits for their scan.
+        """
+        has_change = any(item.changed_us > self.created_at_us for item in self.statuses.values())
+        return self.created_at_us - STATUS_LOOKBACK_US * has_change
 
     def add_frame(self, report: CrewReport, as_of_us: int) -> None:
         self.no_operation_until_us = max(self.no_operation_until_us, report.confirmed_at_us)
