@@ -6,6 +6,7 @@ import pytest
 from gridtwin.estimation.boundary.blocks import Boundary
 from gridtwin.estimation.network.tables import TableBuilder
 from tests.estimation.timeline import create_chain_system
+from tests.support.instances import replay_seed
 
 
 def list_thresholds(point):
@@ -24,3 +25,8 @@ def list_thresholds(point):
 )
 def test_a_sigma_in_amperes_or_kilovolts_is_converted(point, equivalent_point):
     np.testing.assert_allclose(list_thresholds(point), list_thresholds(equivalent_point), rtol=1e-6)
+
+
+async def test_a_second_solution_of_the_losses_confirms_no_misscaled_reading():
+    result = await replay_seed(1201393)
+    assert result.list_failures() == [], result.examples

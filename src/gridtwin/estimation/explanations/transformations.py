@@ -61,8 +61,11 @@ def check_transformations(search: Search, explanation: Explanation) -> Steps[Tra
             MIN_REVERSAL_ERROR_RATIO * np.abs(values) - errors > parameters.REFUTATION_SIGMAS * sigmas
         )
         is_supported.flat[rows] = is_agreeing & is_fault_refuted & analysis.fit.is_converged
-        if is_supported.flat[rows].any() and (yield from _fits_reversal(search, explanation, rows, analysis.fit)):
-            is_confirmed.flat[rows] = is_supported.flat[rows] = False
+        for factor in (-1.0,) if is_reversal.all() else (-1.0, 1 - MIN_ERROR_RATIO):
+            if is_supported.flat[rows].any() and (
+                yield from _fits_multiple(search, explanation, rows, factor, analysis.fit)
+            ):
+                is_confirmed.flat[rows] = is_supported.flat[rows] = False
     rows = np.flatnonzero(is_transformed & ~is_confirmed)
     return Transformations(frozenset(Hypothesis(Kind.SENSOR, row) for row in rows.tolist()), is_confirmed, is_supported)
 
@@ -82,20 +85,20 @@ def _measure_discarded_error(search: Search, analysis: Analysis, is_transformed:
     return float(residuals[residuals < limit].max(initial=0.0))
 
 
-def _fits_reversal(search: Search, explanation: Explanation, rows: Int64Array, fit: Fit) -> Steps[bool]:
-    """Return whether the negatives of `rows` fit about as well as `fit`, which lacks them.
+def _fits_multiple(search: Search, explanation: Explanation, rows: Int64Array, factor: float, fit: Fit) -> Steps[bool]:
+    """Return whether `factor` times the readings of `rows` fit about as well as `fit`, which lacks them.
 
-    Losses and currents agree with both directions of a flow, and a solve stays at the one at which it starts.
-    Voltages and currents are magnitudes, so `rows` without a power have no reversal.
+    Losses and currents can agree with two values of a flow, and a solve stays at the one at which it starts.
+    Voltages and currents are magnitudes, so `rows` without a power have no second value.
     """
     scorer, elements = search.scorer, rows // 2
     if not ((elements >= scorer.region.bus_count) & (elements < scorer.region.layout.current_start)).any():
         return False
     assumptions = search.hypotheses.create_assumptions(explanation)
     measured, added = assumptions.measured.copy(), assumptions.added_variances.copy()
-    measured.flat[rows], added.flat[rows] = -scorer.measured.flat[rows], 0.0
-    negated = replace(assumptions, measured=measured, added_variances=added)
-    squares = scorer.solve(negated, scorer.create_start(negated)).squares
+    measured.flat[rows], added.flat[rows] = factor * scorer.measured.flat[rows], 0.0
+    multiplied = replace(assumptions, measured=measured, added_variances=added)
+    squares = scorer.solve(multiplied, scorer.create_start(multiplied)).squares
     yield
     return bool(squares < fit.squares + parameters.SENSOR_COST + parameters.NOISE_GAIN * len(rows))
 
