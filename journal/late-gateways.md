@@ -110,7 +110,7 @@ as it had before [the changes for coverage](needless-withholding.md); the replay
 | 33 | A flow of exactly 0 for 23 MW | The branch's gateway has just expired, and one search concludes that it is open |
 | 34 | An injection 20 MW off | It follows a wrong reading, which the next search discards |
 
-The next conclusion withholds each, but 1.1 s later. `tests/known_bugs/test_late_gateways.py` has the three.
+The next conclusion withholds each, but 1.1 s later. `tests/estimation/test_slow_versions.py` has the three, which [now hold](bugs/N210-late-searches.md).
 
 Two ideas were not tried. When all gateways are equally late, each is "late", and a missed step makes its failure as cheap as an evident one; lateness could be relative to the region's newest gateway.
 And an opening that no status and no own meter shows could wait for a second search.

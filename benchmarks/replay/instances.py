@@ -231,6 +231,7 @@ def parse_arguments():
     parser.add_argument("--jobs", type=int, default=3)
     add_space_arguments(parser)
     parser.add_argument("--interval-ms", type=float, default=100.0, help="between versions")
+    parser.add_argument("--search-budget", type=float, default=1.0, help="the share of the usual time for searches")
     parser.add_argument("--worker-count", type=int, default=1)
     parser.add_argument("--list", action="store_true", help="describe each instance that fails")
     parser.add_argument("--show", type=int, metavar="SEED", help="print one instance's faults and versions")
@@ -241,7 +242,12 @@ def parse_arguments():
 def main():
     arguments = parse_arguments()
     space = create_space(arguments)
-    options = PipelineOptions(arguments.interval_ms, worker_count=arguments.worker_count, keeps_entries=True)
+    options = PipelineOptions(
+        arguments.interval_ms,
+        worker_count=arguments.worker_count,
+        search_budget=arguments.search_budget,
+        keeps_entries=True,
+    )
     if arguments.show is not None:
         instance, samples = create_instance(arguments.show, START_US, space), []
         print_instance(instance)

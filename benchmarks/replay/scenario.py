@@ -132,7 +132,8 @@ class Replay:
         print("rounds:", sorted(Counter(row["rounds"] for row in self.rows).items()))
         is_timed = (self.shown_at_us > 0) | (self.missed_counts > 0)
         for kind in StepKind:
-            is_selected = is_timed & (self.steps["kind"] == kind)
+            if not (is_selected := is_timed & (self.steps["kind"] == kind)).any():
+                continue
             delays_ms = np.where(self.shown_at_us, (self.shown_at_us - self.steps["flush_time_us"]) / 1e3, 1e9)
             percentiles = np.percentile(delays_ms[is_selected], [50, 90, 99, 100], method="higher").round()
             print(f"{kind.name} steps: p50/p90/p99/max ms {percentiles}, versions missed:", end=" ")
@@ -166,6 +167,7 @@ def parse_options(arguments=None):
         ("start-s", 0.0),
         ("end-s", 1e9),
         ("interval-ms", 50.0),
+        ("search-budget", 1.0),
         ("lag-ms", 120.0),
         ("lateness-ms", 0.0),
         ("gateway-speed", math.inf),

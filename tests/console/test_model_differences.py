@@ -47,7 +47,7 @@ def apply_model(page, supervisor, model, directory):
 
 
 def test_a_line_with_a_flow_is_not_drawn_as_open(live_page, system):
-    """Only the page's model has the line open. tests/known_bugs/test_cold_start.py tests the estimator's part."""
+    """Only the page's model has the line open. tests/estimation/test_cold_start.py tests the estimator's part."""
 
     def open_line(route):
         model, branch = route.fetch().json(), find_branch(system, TRIGGER_NAME)

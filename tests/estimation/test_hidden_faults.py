@@ -20,6 +20,7 @@ from tests.estimation.support import (
     get_errors,
     replace_branches,
 )
+from tests.support.instances import replay_seed
 
 
 @pytest.fixture(scope="module", params=[1, 5])
@@ -109,3 +110,8 @@ async def test_two_swapped_sensors_are_one_fault_and_discredit_no_gateway():
     result, _ = await replay_instance(instance, PipelineOptions(100.0, keeps_entries=True))
     assert result.list_failures() == [], result.examples
     assert result.rejected_good_count == 0
+
+
+async def test_sigmas_cover_a_wrong_reactance_that_only_a_discarded_current_shows():
+    result = await replay_seed(1201039)
+    assert result.list_failures() == [], result.examples

@@ -373,6 +373,14 @@ TRIAL_REFRESH_US = 250_000
 MAX_CONFLICT_US = 750_000
 """Derived: the values around a residual that no search explains for this long are withheld. The rest of the 1 s that a
 false value may last is for the variation of the attempts' durations."""
+MAX_CLEARED_AGE_US = 4_000_000
+"""Derived: a value that was right this long ago is not false yet, with 1 s of the 5 s left for its readings' delay."""
+MAX_SEARCH_WAIT_US = 5_000_000
+"""Derived: a change that leaves no residual can have made any value of an area false after this long a wait."""
+REACH_INTERVAL_US = 250_000
+"""Fitted: after MAX_CLEARED_AGE_US, a conflict extends over one more branch in each such interval."""
+MAX_REFRESH_DELAY_US = 2_000_000
+"""Fitted: a routine refresh that is later than this counts as a pending search."""
 SEARCH_SLACK_US = 400_000
 """Fitted: what each lower urgency adds to the deadline by which a worker orders its searches."""
 MISFIT_RETRY_US = 3_000_000

@@ -13,7 +13,9 @@ from gridtwin.estimation.publication import confirmation
 from gridtwin.estimation.publication.border_paths import describe_pockets
 from gridtwin.estimation.publication.cells import CellIndex, create_cell_index, find_oldest_ages
 from gridtwin.estimation.publication.confirmation import ConfirmationHistory
+from gridtwin.estimation.publication.inferred_openings import OPENING_DTYPE, withhold_new_openings
 from gridtwin.estimation.publication.label_rules import check_labels
+from gridtwin.estimation.publication.overdue_searches import SearchWaits, clear_buses, withhold_overdue_values
 from gridtwin.estimation.publication.status_latch import StatusLatches, withhold_doubted_reports
 from gridtwin.estimation.publication.supply_paths import withhold_unsupported_energization
 from gridtwin.estimation.publication.unchecked import flag_unchecked_values
@@ -27,6 +29,7 @@ from gridtwin.structs import Struct, define_struct
 class FinalChecks(Struct):
     unfounded_count: int
     """The values that have ever broken a label rule. Each is a fault of an earlier stage."""
+    waits: SearchWaits
     _tables: Tables
     _paths: RecordArray
     _cells: CellIndex
@@ -35,6 +38,7 @@ class FinalChecks(Struct):
     _is_isolated: IndexArray
     _confirmation: ConfirmationHistory
     _latches: StatusLatches
+    _openings: RecordArray
     _widens_sigmas: bool
 
     def __init__(
@@ -48,14 +52,14 @@ class FinalChecks(Struct):
         far_slots = tables.ends["tie_slot"][1::2][: len(self._keys["branch"])]
         self._cells = create_cell_index(system, range(area, area + 1), max_age_us, far_slots)
         self._ages_us, self._nearer_ages_us, self._is_isolated = np.zeros((3, tables.own_count), np.int32)
+        self._gateway_count = int(partition.gateway_start[area + 1] - partition.gateway_start[area])
         self.clear_history()
 
     def clear_history(self) -> None:
         self._confirmation = ConfirmationHistory(self._cells, self._keys["bus"], self._keys["branch"])
         self._latches = StatusLatches(self._keys["breaker"])
-
-    def set_search_wait(self, duration_us: int) -> None:
-        self._confirmation.search_wait_us = duration_us
+        self._openings = np.zeros(len(self._tables.branches), OPENING_DTYPE)
+        self.waits = SearchWaits(self._tables, self._gateway_count)
 
     def end_handover(self) -> None:
         """Stop holding the sigmas of the state that `adopt_values` got."""
@@ -73,6 +77,8 @@ class FinalChecks(Struct):
     def adopt_values(self, state: State | None, checkpoint: bytes, as_of_us: int) -> None:
         """Continue from the version of `as_of_us`, which another worker or model has published."""
         self._confirmation.adopt_history(state, read_section(checkpoint, Section.UNCONFIRMED_VALUES), as_of_us)
+        if state is not None:
+            self.waits.adopt_state(state, as_of_us)
 
 
 @compile_stage
@@ -100,11 +106,16 @@ def check_state(
     find_oldest_ages(checks._cells, quantities, checks._nearer_ages_us, ages_us)
     flag_unchecked_values(checks._tables, tie_table, ages_us, energized, breakers)
     withhold_doubted_reports(checks._latches, checks._tables, state, tie_table, ages_us, as_of_us)
+    if is_live and checks._widens_sigmas:
+        withhold_new_openings(checks._tables, checks._openings, state, as_of_us, checks.waits.searched_at_us)
     checks.unfounded_count += check_labels(checks._cells, state, settings, quantities, reports, tie_table)
     withhold_unsupported_energization(
         checks._tables, tie_table, checks._paths, is_grid_silent, state, checks._nearer_ages_us, checks._is_isolated
     )
     if checks._widens_sigmas:
         if is_live:
+            clear_buses(checks.waits, tie_table, buses, checks._confirmation.search_waits_us)
             confirmation.cover_history(checks._confirmation, quantities, buses, branches, ages_us, as_of_us)
         confirmation.cover_own_readings(checks._cells, quantities, buses, branches)
+        if is_live:
+            withhold_overdue_values(checks.waits, state)

@@ -40,6 +40,14 @@ def withhold_value(target: RecordArray, reason: int) -> None:
 
 
 @compile_inline
+def withhold_row(values: RecordArray, reason: int) -> None:
+    """Make the known values in a row of `State.buses` or `State.branches` unknown."""
+    for column in range(len(values)):
+        if values[column].label != _UNKNOWN:
+            withhold_value(values[column], reason)
+
+
+@compile_inline
 def withhold_position(breaker: RecordArray, reason: int) -> None:
     breaker["position"], breaker["label"], breaker["reason"], breaker["flags"] = 0, _UNKNOWN, reason, 0
     breaker["evidence_age_us"] = NO_AGE_US

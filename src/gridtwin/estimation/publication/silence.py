@@ -18,7 +18,8 @@ _LATE, _SILENT = int(GatewayStatus.LATE), int(GatewayStatus.SILENT)
 _UNKNOWN, _INFERRED = int(Label.UNKNOWN), int(Label.INFERRED)
 _NO_EVIDENCE, _OVERRIDE = int(Reason.NO_EVIDENCE), int(Reason.OVERRIDE)
 _IS_WITHHELD, _IS_SUPERSEDED, _IS_P_OBSOLETE = 1, 2, 4
-"""A tie end's `silence`: the first two describe the gateway of its bus. The flag after the last is for Q."""
+"""A tie end's `silence`: the first two describe the gateway of its bus. The flag after the last is for Q.
+The upper four bits belong to `overdue_searches`."""
 
 
 @compile_helper

@@ -1,9 +1,10 @@
-"""The open bug of gateways that are seconds late. It is in docs/known-issues.md."""
+"""Gateways that are seconds late, with versions over 1 s apart: one wrong version is a lasting false value."""
 
 from pathlib import Path
 
+import pytest
+
 from benchmarks.replay.scenario import Replay, parse_options
-from tests.known_bugs.test_field_faults import mark_open_bug
 
 SMALL_SETTINGS = {
     "bus_count = 3_800": "bus_count = 600",
@@ -21,14 +22,13 @@ SMALL_SETTINGS = {
 }
 
 
-@mark_open_bug("N210: with versions over 1 s apart, one wrong conclusion is a lasting false value")
-async def test_late_gateways_and_slow_versions_give_no_false_value(tmp_path):
+@pytest.mark.parametrize(("seed", "end_s"), [(34, 5), (33, 18), (4, 18)])
+async def test_late_gateways_and_slow_versions_give_no_false_value(tmp_path, seed, end_s):
     text = (Path(__file__).parents[2] / "scenarios" / "starved_gateways.toml").read_text()
     for setting, replacement in SMALL_SETTINGS.items():
         text = text.replace(setting, replacement)
     (path := tmp_path / "small.toml").write_text(text)
-    for seed, end_s in ((34, 5), (33, 18), (4, 18)):
-        options = [f"--seed={seed}", f"--end-s={end_s}", "--gateway-speed=0.2", "--interval-ms=1100"]
-        replay = Replay(parse_options([str(path), *options]))
-        await replay.run()
-        assert replay.findings.violation_counts["P5"] == 0, replay.findings.examples
+    options = [f"--seed={seed}", f"--end-s={end_s}", "--gateway-speed=0.2", "--interval-ms=1100"]
+    replay = Replay(parse_options([str(path), *options]))
+    await replay.run()
+    assert replay.findings.violation_counts["P5"] == 0, replay.findings.examples

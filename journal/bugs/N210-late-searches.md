@@ -1,0 +1,38 @@
+# N210, E29: a late search left false values
+
+**Found** by model-run tests on overloaded cores (false values for up to 6.7 s), and then in replays with less time for searches: of 400 instances,
+3 failed with the usual budget, 16 with 5% of it and 48 with none.
+
+**Cause.** Rightness depended on a search ending in time.
+
+- Only the buses next to a residual were withheld, and only while it showed. The error is often elsewhere, and a pocket removes the residual.
+- The rule that a change keeps a wide sigma while a search is pending knew only the area's own request, and lapsed for the attempt in which a search ended.
+  It also helps for only 5 s, and not for a first value.
+- A gateway that had shown its failure stayed in use until a conclusion distrusted it.
+- A routine refresh could wait for ever, although the readings that its conclusion discards leave no residual.
+
+**Fix** (`publication/overdue_searches.py`). Each bus has the time up to which its readings needed no search, or have had it. Sigmas cover the values of that time,
+which is enough for about 4 s. Near a conflict that has waited 0.75 s, a bus without such a value is withheld, and the distance grows with the wait.
+After 5 s it is the whole area. The distance crosses borders in four unused bits of a tie end's record, which release 0.5.0 neither sets nor reads.
+[The manual](../../docs/labels.md#late-searches) has the rules.
+
+**Tests.** `tests/estimation/test_late_searches.py` and `test_slow_versions.py`. The replays have the option `--search-budget`.
+
+## What was tried
+
+"Failing" is of the 50 instances from seed 1310000 that failed on 0.5.0 with less than the usual budget, run with none. The other columns are the unknown values in replays of an eighth
+of `field_storm.toml` on one worker (seed 1; 0.42 search steps per ms, or 0.6 where marked), and of the first 16 s of `field_pegase.toml` (seed 7; 1.7 steps per ms).
+
+| Rule | Failing | `field_storm`, % | `field_pegase`, % |
+|---|---|---|---|
+| Release 0.5.0 | 48 | 5.9 | 4.9 |
+| Withhold 2 branches around every conflict after 0.75 s, and one more every 0.5 s; steps after 2.75 s; the area after 4 s | 1 | 45.5 | 7.4 |
+| The same without the steps and the whole area | 3 | 38.4 | |
+| The same with 1 branch, one more every 1.5 s, and only the larger residuals | 13 | 14.1 | |
+| **Only buses without a recent cleared value, from 4 branches on** | 1 | 13.4 (0.6) | 5.9 |
+| The same, and all buses within 2 branches | | 18.3 (0.6) | 9.6 |
+
+- The last row changed nothing in 400 other instances without searches: neither it nor the chosen rule had a lasting live error. It is kept only for versions over 0.75 s apart, where
+  the first wrong one already lasts too long.
+- **A better order of searches would not help `field_storm`.** Each area there is searched about every 3.5 s, and 64% of the searches are urgent, so it needs more throughput.
+- Seed 1310123 still has a false value for 1.06 s without searches. It is far from any residual, and the cleared value is wrong too.
