@@ -8,6 +8,7 @@ from gridtwin.estimation.checkpoints import Section, read_section, read_status_d
 from gridtwin.model.sensors import Position
 from gridtwin.model.state import Label
 from tests.estimation.timeline import Timeline, create_ring_system, list_flow_sensors
+from tests.support.instances import replay_seed
 
 
 def lose_supply_after_a_hidden_trip(area_count, delay_s):
@@ -89,3 +90,8 @@ def test_a_doubt_outlasts_a_restoration_and_the_silence_of_the_gateway_that_rais
     timeline.silent_gateways = {"g9"}
     timeline.advance(8)
     assert {get_labels(timeline, sample.state)[0] for sample in timeline.samples[-110:]} == {Label.UNKNOWN}
+
+
+async def test_an_inverted_contact_is_not_trusted_again_when_its_branch_trips():
+    result = await replay_seed(1201346)
+    assert result.list_failures() == [], result.examples

@@ -8,6 +8,9 @@ report changes, two kinds of doubt outlast the estimator's:
 - A *settled* one, which later readings have sustained, until readings test the report. Nothing tests a position in a
   dead island, or beside a bus whose energization is unknown.
 
+An inverted contact that has falsely reported OPEN reports CLOSED when its branch trips. So a CLOSED that follows a
+doubted OPEN is withheld while the far end reports OPEN and no flow checks it.
+
 See journal/final-checks.md.
 """
 
@@ -20,9 +23,9 @@ from gridtwin.estimation.compilation import (
     compile_inline,
 )
 from gridtwin.estimation.measurements.readings import is_significant, is_usable
-from gridtwin.estimation.network.layout import DEAD, LIVE, OPEN, StateTables, Tables
+from gridtwin.estimation.network.layout import CLOSED, DEAD, LIVE, OPEN, StateTables, Tables
 from gridtwin.estimation.network.outages import is_reported_open
-from gridtwin.estimation.parameters import EVENT_SPREAD_US
+from gridtwin.estimation.parameters import EVENT_SPREAD_US, MAX_CONFIRMATION_DELAY_US
 from gridtwin.estimation.publication.label_rules import withhold_open_flows, withhold_position
 from gridtwin.model.frame import Evidence
 from gridtwin.model.sensors import MAX_READING_AGE_US
@@ -32,6 +35,8 @@ from gridtwin.structs import Struct, define_struct
 
 _UNKNOWN, _OBSERVED, _CONTRADICTED = int(Label.UNKNOWN), int(Label.OBSERVED), int(Reason.CONTRADICTED)
 _CONFLICT, _CRITICAL, _FRESH = int(ValueFlag.CONFLICT), int(ValueFlag.CRITICAL), int(Evidence.FRESH)
+_CLOSED_AFTER_DOUBT = 3
+"""A latch's `position` for such a report. It equals no report, so release 0.5.0 drops the latch."""
 
 
 @compile_inline
@@ -118,13 +123,22 @@ def withhold_doubted_reports(
             continue
         breaker, latch = breakers[end.breaker], latches[end.breaker]
         if breaker.evidence == _FRESH and breaker.last_report_position != latch.position:
-            latch.position = 0
-        if breaker.evidence == _FRESH and _is_doubted(tables, index, breaker):
+            if breaker.last_report_position == CLOSED and latch.position == OPEN:
+                latch.position, latch.since_us, latch.is_settled = _CLOSED_AFTER_DOUBT, as_of_us, False
+            elif breaker.last_report_position != CLOSED:
+                latch.position = 0
+        if latch.position == _CLOSED_AFTER_DOUBT and breaker.label == _OBSERVED:
+            if breaker.flags & _CRITICAL and tables.ends[index ^ 1].report == OPEN:
+                withhold_position(breaker, _CONTRADICTED)
+            elif not 0 <= as_of_us - latch.since_us <= MAX_CONFIRMATION_DELAY_US:  # The far report may be on its way.
+                latch.position = 0
+        elif breaker.evidence == _FRESH and _is_doubted(tables, index, breaker):
             if latch.position == 0:
                 latch.position, latch.since_us, latch.is_settled = breaker.last_report_position, as_of_us, False
             latch.until_us, age_us = as_of_us, as_of_us - latch.since_us
             latch.is_settled |= age_us > min(MAX_READING_AGE_US, oldest_ages_us[end.bus] + EVENT_SPREAD_US)
             latch.is_settled |= _has_later_voltages(tables, index, age_us - EVENT_SPREAD_US)
+            latch.position = breaker.last_report_position if latch.is_settled else latch.position
         elif latch.position != 0 and breaker.position == latch.position:
             latch.until_us = min(latch.until_us, as_of_us)  # The cluster's clock may have been corrected.
             is_live = LIVE in (tables.buses[end.bus].energization, tables.buses[end.far_bus].energization)
