@@ -28,3 +28,14 @@ to 2.70 s do not have them, so neither later versions nor earlier frames refute 
 Estimating the whole grid [after every change](E14-late-readings-beyond-budget.md) left the same 3 errors in 1,060 past states of 265 instances.
 
 **Since 0.5.0,** see the [final checks](../final-checks.md). Their tests replace the expected failures that are named here, except those of E1 and of coverage.
+
+## Two exemptions that let one estimate decide
+
+Both were found in replays of 400 instances from seed 1320000, and neither error was in a live version. `tests/history/test_single_estimates.py` has them.
+
+| Seed | Error | Cause | Fix |
+|---|---|---|---|
+| 1320069 | A voltage 11 sigma off | Two sensors of one noisy gateway agreed, so the value counted as checked, and was not tested against the versions | A value that equals its own reading is tested |
+| 1320148 | A closed breaker was `inferred` open | Near late readings nothing is tested, and one estimate put a hidden opening on the wrong branch | A position that contradicts its report is always tested |
+
+A trip with stuck statuses during an outage is now unknown in past states, unless the next version shows it too.

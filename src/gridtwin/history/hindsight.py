@@ -20,6 +20,8 @@ from gridtwin.model.system import System
 
 FLOW_SIGMAS = 6.0
 """Derived: noise does not explain a larger flow."""
+MIN_RESIDUAL_SIGMAS = 0.01
+"""Derived: one in a hundred values that other quantities check is nearer to its own reading, by chance."""
 ANGLE_COLUMN = BUS_COLUMNS.index("angle_deg")
 """Angles are not compared, because those of an island turn."""
 UNKNOWN_CELL = (np.nan, np.nan, Label.UNKNOWN, Reason.CONTRADICTED, 0)
@@ -103,6 +105,8 @@ def _find_checked_cells(past: State, versions: Surroundings, name: str, readings
     """
     cells = getattr(past, name)[:, :4]
     is_checked = _find_redundant_cells(cells)
+    # Sensors of one quantity share a gateway, and so its bursts of noise.
+    is_checked &= ~(np.abs(readings - cells["value"]) < MIN_RESIDUAL_SIGMAS * cells["sigma"])
     changes = [
         getattr(item, name)["value"][:, :4] - cells["value"] for item in (*versions.earlier[:1], *versions.later[:1])
     ]
@@ -128,7 +132,9 @@ def _withhold_positions(system: System, past: State, versions: Surroundings, is_
     An older position is withheld if all later versions refute its report, or if one does and no flow supports it.
     """
     breakers, branch_index = past.breakers, system.breakers.branch_index
-    is_tested = (breakers["label"] != Label.UNKNOWN) & ~is_exempt[branch_index]
+    # Late readings exempt no position that contradicts its own report: one estimate can misplace a hidden opening.
+    is_contradicting = breakers["flags"] & ValueFlag.CONFLICT.value != 0
+    is_tested = (breakers["label"] != Label.UNKNOWN) & (~is_exempt[branch_index] | is_contradicting)
     is_new = is_tested.copy()
     if versions.earlier:
         is_new &= np.any([item.breakers["position"] != breakers["position"] for item in versions.earlier], axis=0)
