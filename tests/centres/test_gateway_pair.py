@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 
 import numpy as np
 import pytest
@@ -9,6 +10,9 @@ from msgspec.structs import replace
 from prometheus_client import generate_latest
 
 from gridtwin.client.gateway import GatewayClient
+from gridtwin.client.gateway_addresses import AddressBook
+from gridtwin.client.gateway_pair import _find_oldest_submission_s
+from gridtwin.client.gateway_translation import Translation
 from gridtwin.client.spool import Spool
 from gridtwin.client.spool_directories import list_segment_numbers
 from gridtwin.connectors.config import GatewayConfig, Iec104Device
@@ -267,6 +271,35 @@ async def test_a_sensor_that_one_centre_lacks_is_held_for_it(pair):
         assert not rejections
         (held,) = client._deliveries["south"]._held_items
         assert held.reading_count == 1
+
+
+async def test_held_batches_leave_the_memory_and_are_replayed_once_the_sensor_exists(pair, small_segments):
+    table = get_cluster_table()
+    async with pair.create_client() as client:
+        await wait_until(lambda: all(item.is_reachable for item in client.centres))
+        south, values = client._deliveries["south"], list(range(30))
+        lacking = replace(table, definitions=[*table.definitions])
+        lacking.definitions[get_wire_index("p1")] = "another definition"
+        south.set_translation(Translation(table, lacking, False))
+        for value in values:
+            client.report("p1", value)
+            client.flush()
+            reported_s = time.monotonic()
+            await wait_until(lambda reported_s=reported_s: south.find_durable_until_s() > reported_s)
+        await wait_until(lambda: len(south._held_items) < 15)
+        await wait_until(lambda: _find_oldest_submission_s(south) > reported_s)  # They hold up no trimming.
+        assert not pair.south.read_values("p1")
+        assert south.set_translation(None)
+        await client.drain(60, every_centre=True)
+        assert set(pair.south.read_values("p1")) == set(values)
+
+
+async def test_a_gateway_does_not_return_to_the_cluster_of_an_earlier_profile(pair):
+    book = AddressBook(pair.north.addresses, pair.spool_directory.parent)
+    book.record_members(pair.north.addresses, [])
+    await book.writer.wait_until_written()
+    book = AddressBook(pair.south.addresses, pair.spool_directory.parent)
+    assert [*book.get_primary_addresses(), *book.get_fallback_addresses()] == pair.south.addresses
 
 
 async def test_pairing_gives_the_earlier_backlog_to_both_centres(pair):

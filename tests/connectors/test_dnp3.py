@@ -18,7 +18,7 @@ READ_EVENTS = bytes.fromhex("01 3c0206 3c0306 3c0406")
 READ_ALL = READ_EVENTS + bytes.fromhex("3c0106")
 ENABLE_UNSOLICITED, CLEAR_RESTART = b"\x14" + READ_EVENTS[1:], bytes.fromhex("02 500100 0707 00")
 CONFIRMATION = b"\0"
-RESTART, OVERFLOW = 0x80, 0x800
+NEED_TIME, RESTART, OVERFLOW = 0x10, 0x80, 0x800
 IS_CLOSED, HAS_OPENED = bytes.fromhex("030200 0000 81"), bytes.fromhex("040117 01 00 41")
 
 
@@ -149,6 +149,11 @@ def test_events_without_a_time_do_not_count_while_more_are_announced():
     outstation.respond(HAS_OPENED, 0x02)
     assert outstation.get_newest("cb")[1:] == (OPEN, Quality.CLOCK_UNSYNCHRONIZED)
     assert outstation.session.confirmed_us == confirmed_us
+
+
+def test_the_times_of_an_outstation_that_needs_the_time_are_not_used(outstation):
+    outstation.respond(bytes.fromhex("040217 01 00 41") + outstation.encode_time(30_000), NEED_TIME)
+    assert outstation.list_readings("cb")[1:] == [(outstation.now_us, OPEN, 0)]
 
 
 def test_an_unknown_object_among_events_is_a_loss(outstation):

@@ -186,6 +186,7 @@ def test_buffered_events_with_one_time_tag_are_stored_in_their_order(station, ad
     assert [item.value for item in readings] == values
     assert len({item.time_us for item in readings}) == 3
     assert readings[-1].time_us < time_us + 10
+    assert (station.send_sample(address, values[1], age_s=10), values[1], 0) in station.list_readings(sensor_id)
 
 
 def test_the_buffered_events_of_a_fast_clock_are_flagged_until_it_is_corrected(station):

@@ -115,3 +115,19 @@ async def test_on_flush_reports_into_the_same_flush(shard):
     client = shard.create_client(on_flush=lambda: queue and client.report("p1", queue.pop()))
     async with client:
         await wait_until(lambda: shard.read_values("p1") == [4.0])
+
+
+async def test_drain_and_close_collect_the_queued_readings(shard):
+    queue = []
+
+    def report_queue():
+        while queue:
+            client.report("p1", queue.pop())
+
+    async with shard.create_client(on_flush=report_queue, flush_interval_s=4) as client:
+        queue.append(1.0)
+        await client.drain(60)
+        assert shard.read_values("p1") == [1.0]
+        queue.append(2.0)
+        await client.close(60)
+    assert shard.read_values("p1") == [1.0, 2.0]

@@ -1,8 +1,12 @@
-"""A stall makes a report old before it is sent. The batch that claims its time must still contain it."""
+"""Which batch claims a report, and which report is repeated as the present position."""
+
+import contextlib
 
 import numpy as np
+import pytest
 
 from gridtwin.client.gateway_readings import ReadingBuffer
+from gridtwin.errors import InvalidInputError
 from gridtwin.protocol.batch import READING_DTYPE
 from gridtwin.protocol.gateway import SensorTable
 from tests.telemetry.support import NOW_US, OPEN
@@ -26,3 +30,41 @@ def test_an_analog_report_that_a_stall_made_old_is_in_the_batch_that_claims_its_
         buffer.add_reading("p", value, NOW_US + offset_us, 0, NOW_US + 2)
     (claimed,), others = take_values_after_stall(buffer)
     assert (sorted(claimed), others) == ([2, 3], [[1]])
+
+
+def list_repeated_values(buffer):
+    buffer.add_repetitions(NOW_US + 20_000_000)
+    return [reading.value for reading in buffer.take_new_repetitions()]
+
+
+@pytest.mark.parametrize(
+    ("value", "offset_us", "quality"), [("open", 0, 64), ("open", -2_000_000, 64), ("open", 1_500_000, 0), (7, 0, 0)]
+)
+def test_a_report_from_before_an_unusable_one_is_not_repeated(value, offset_us, quality):
+    buffer, trip_us = ReadingBuffer(SensorTable(["cb"], [0], [0]), NOW_US), NOW_US + 1_000_000
+    buffer.add_reading("cb", "closed", NOW_US, 0, NOW_US)
+    with contextlib.suppress(InvalidInputError):
+        buffer.add_reading("cb", value, trip_us + offset_us, quality, trip_us)
+    buffer.add_reading("cb", "closed", NOW_US, 0, trip_us + 1000)
+    assert list_repeated_values(buffer) == []
+    buffer.add_reading("cb", "open", trip_us + 2000, 0, trip_us + 2000)
+    buffer.request_repetitions()
+    assert list_repeated_values(buffer) == [OPEN]
+
+
+def test_after_a_gap_only_the_newest_report_restores_a_position():
+    buffer = ReadingBuffer(SensorTable(["cb"], [0], [0]), NOW_US)
+    buffer.add_reading("cb", "open", NOW_US, 0, NOW_US)
+    buffer.forget_positions()
+    buffer.add_reading("cb", "closed", NOW_US - 1000, 0, NOW_US + 1000)
+    assert list_repeated_values(buffer) == []
+    buffer.add_reading("cb", "open", NOW_US, 0, NOW_US + 2000)
+    assert list_repeated_values(buffer) == [OPEN]
+
+
+@pytest.mark.parametrize("values", [["closed", "open"], ["closed", "open", "closed"]])
+def test_positions_with_one_event_time_are_not_repeated(values):
+    buffer = ReadingBuffer(SensorTable(["cb"], [0], [0]), NOW_US)
+    for value in values:
+        buffer.add_reading("cb", value, NOW_US, 0, NOW_US + 1000)
+    assert list_repeated_values(buffer) == []

@@ -1,8 +1,10 @@
 """A slow spool disk delays no transmission."""
 
+import asyncio
 import os
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -42,6 +44,21 @@ async def test_no_batch_waits_until_a_clock_sample_is_synced(shard, monkeypatch,
         finally:
             can_sync.set()
         assert read_qualities(shard) == {1: 0, 2: 0}
+
+
+async def test_the_spool_does_not_wait_for_the_default_thread_pool(shard):
+    """Name lookups occupy that pool while no name server answers."""
+    async with shard.create_client(spool_directory=shard.spool_directory) as client:
+        client.disconnect()
+        gate, loop = threading.Event(), asyncio.get_running_loop()
+        loop.set_default_executor(ThreadPoolExecutor(1))
+        blocker = loop.run_in_executor(None, gate.wait)
+        try:
+            client.report("v", 1.0)
+            await wait_until(lambda: any(shard.spool_directory.glob("*.spool")))
+        finally:
+            gate.set()
+            await blocker
 
 
 async def test_a_new_sensor_table_and_new_addresses_are_synced_outside_the_event_loop(shard, monkeypatch):

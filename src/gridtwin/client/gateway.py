@@ -389,8 +389,7 @@ class GatewayClient:
 
         Without `every_centre`, one of two centres is not waited for while it is unreachable.
         """
-        if self._buffer is not None and len(self._buffer):
-            self.flush()
+        self._flush_remaining()
         awaited = list(self._deliveries.values()) if every_centre else [self._delivery]
         await self._wait_until(
             lambda: all(item.is_drained for item in awaited), timeout_s, "has unacknowledged readings"
@@ -414,10 +413,14 @@ class GatewayClient:
                 timer.stop()
             await self._close_spool()
 
+    def _flush_remaining(self) -> None:
+        """Only a flush collects the readings that the application has queued for `on_flush`."""
+        if self._buffer is not None and (len(self._buffer) or (self._on_flush is not None and not self._is_closed)):
+            self.flush()
+
     def _stop_reporting(self) -> None:
         try:
-            if self._buffer is not None and len(self._buffer):
-                self.flush()
+            self._flush_remaining()
         except BaseException:  # For example, `clock` has raised it. The buffered readings have their times already.
             self._claims.submit_readings(self._buffer, self._clock.get_state(), lambda: False)
             raise

@@ -144,11 +144,10 @@ class PairedDelivery:
 
     def _trim_spool(self, delivery: Delivery) -> None:
         cold, partner = delivery.cold_segments, delivery.partner
-        while cold.segments and partner is not None:
+        while (oldest := cold.get_oldest()) is not None and partner is not None:
             is_over_limit = cold.size_bytes > self._max_backlog_bytes
             if not is_over_limit and cold.read_free_fraction() >= MIN_FREE_FRACTION:
                 return
-            oldest = cold.segments[0]
             if not oldest.is_reported and oldest.last_submitted_s >= _find_oldest_submission_s(partner):
                 return
             cause = "max_backlog_bytes" if is_over_limit else "the free disk space"
@@ -162,6 +161,9 @@ class PairedDelivery:
 
 
 def _find_oldest_submission_s(delivery: Delivery) -> float:
-    """Every batch that was submitted earlier has had its response. Those of an earlier process have the time 0."""
-    times_s = [item.submitted_s for item in delivery.list_items()]
+    """Every batch that was submitted earlier has had its response. Those of an earlier process have the time 0.
+
+    A held batch does not count: it can wait without limit, and stays in the spool for its own centre.
+    """
+    times_s = [item.submitted_s for item in delivery.list_items() if not item.is_held]
     return min([*times_s, *(item.first_submitted_s for item in delivery.cold_segments.segments)], default=math.inf)

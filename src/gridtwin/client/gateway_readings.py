@@ -92,6 +92,8 @@ class ReadingBuffer:
         self._invalidations: list[Reading] = []
         """One for each mistimed reading, at the present time."""
         self._positions: dict[int, _Position] = {}
+        self._min_position_times_us: dict[int, int] = {}
+        """By wire index, for a position that was dropped. An earlier report is history, however recent it is."""
         self.repetitions: Repetitions = {}
         """By wire index. They outlast the position, since a loss or a gap may be reported before the change."""
         self.has_unsaved_repetitions = False
@@ -188,13 +190,13 @@ class ReadingBuffer:
             is_mistimed |= time_us < max(now_us - MAX_CLOCK_LEAD_US, self._newest_times_us[wire_index])
         if is_mistimed:
             self._mistimed_readings.append(reading)
-            self._positions.pop(wire_index, None)
             quality = quality & ~_FUTURE | _UNSYNCHRONIZED
             invalidation = Reading(wire_index, self._create_stamp(wire_index, now_us), number, quality)
+            self._drop_position(wire_index, invalidation.event_time_us + 1)
             self._append_reading(invalidation, self._invalidations)
             return
         if quality & _UNSYNCHRONIZED:
-            self._positions.pop(wire_index, None)
+            self._drop_position(wire_index, time_us + 1)
         elif wire_index in self._on_change_breakers:
             is_successor = wire_index in self._positions
             position = self._update_position(reading, event_time_us is None, now_us)
@@ -203,10 +205,10 @@ class ReadingBuffer:
 
     def forget_positions(self, sensor_ids: Iterable[str] | None = None) -> None:
         """Stop repeating the positions of `sensor_ids`, or by default all."""
-        if sensor_ids is None:
-            self._positions.clear()
-        for sensor_id in sensor_ids or ():
-            self._positions.pop(self._wire_indices.get(sensor_id, -1), None)
+        indices = self._positions if sensor_ids is None else (self._wire_indices.get(name, -1) for name in sensor_ids)
+        for index in list(indices):
+            if (position := self._positions.get(index)) is not None:
+                self._drop_position(index, position.get_time_bounds_us()[0])
 
     def request_repetitions(self) -> None:
         self._is_integrity_due = True
@@ -219,6 +221,8 @@ class ReadingBuffer:
     def record_step(self, step_us: int, now_us: int) -> None:
         for position in self._positions.values():
             position.step_us += step_us
+        for index in self._min_position_times_us:
+            self._min_position_times_us[index] += min(step_us, 0)
         # A repetition waits until the clock has passed the sensor's newest reading, unless that takes too long.
         self._newest_time_view[self._newest_time_view > now_us + _INTEGRITY_PERIOD_US] = 0
 
@@ -282,8 +286,15 @@ class ReadingBuffer:
 
     def _void_sensor(self, wire_index: int, value: float, quality: int, now_us: int) -> None:
         """Add a flagged reading at the present time, so that no claim confirms an earlier report."""
+        time_us = self._create_stamp(wire_index, now_us)
+        self._drop_position(wire_index, time_us + 1)
+        self._append_reading(Reading(wire_index, time_us, value, quality))
+
+    def _drop_position(self, wire_index: int, min_time_us: int) -> None:
+        """Stop repeating the position, until a report from `min_time_us` on gives another."""
         self._positions.pop(wire_index, None)
-        self._append_reading(Reading(wire_index, self._create_stamp(wire_index, now_us), value, quality))
+        if wire_index in self._on_change_breakers:
+            self._min_position_times_us[wire_index] = max(min_time_us, self._min_position_times_us.get(wire_index, 0))
 
     def _repeat_position(self, position: _Position, time_us: int) -> None:
         reading = position.reading._replace(event_time_us=time_us)
@@ -299,10 +310,15 @@ class ReadingBuffer:
         index, time_us, known = reading.wire_index, reading.event_time_us, self._positions.get(reading.wire_index)
         is_recent = time_us >= now_us - MAX_READING_AGE_US
         if known is None:
-            if not is_recent:  # It is history, and says nothing about the present position.
+            is_outdated = not is_stamped_now and time_us < self._min_position_times_us.get(index, 0)
+            if is_outdated or not is_recent:  # It is history, and says nothing about the present position.
                 return None
+            self._min_position_times_us.pop(index, None)
         elif not is_stamped_now:
             low_us, high_us = known.get_time_bounds_us()
+            if time_us == known.reading.event_time_us and reading != known.reading:  # A conflict: neither is trusted.
+                self._drop_position(index, low_us + 1)
+                return None
             if time_us < low_us:
                 return None
             if time_us < high_us and not is_recent:

@@ -5,7 +5,7 @@ import contextlib
 import copy
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from enum import IntEnum
 from pathlib import Path
 from typing import Any, Self
@@ -67,6 +67,8 @@ class CentreRouter(OperatorTransport):
         self.centre = next(iter(profiles))
         """The name of the centre in use; empty if the profile has only one."""
         self.has_changed_centres = False
+        self.followed_areas: list[Sequence[int]] = []
+        """Of each running subscription that has selected some. They rank a centre before the whole grid does."""
         self._on_centre_change = on_centre_change or _log_change
         self._check: asyncio.Task[None] | None = None
         self._checked_at_s = -math.inf
@@ -159,8 +161,9 @@ class CentreRouter(OperatorTransport):
     async def _compare_centres(self) -> None:
         await asyncio.sleep(max(0.0, self._checked_at_s + MIN_CHECK_INTERVAL_S - read_monotonic_clock_s()))
         (other,) = self._clients.keys() - {self.centre}
-        health = await _fetch_health(self._clients[self.centre])
-        if health < Health.CURRENT and await _fetch_health(self._clients[other]) > health:
+        selections = list(self.followed_areas)
+        rank = await _fetch_rank(self._clients[self.centre], selections)
+        if min(rank) < Health.CURRENT and await _fetch_rank(self._clients[other], selections) > rank:
             previous, self.centre, self.has_changed_centres = self.centre, other, True
             self.highest_version = self._clients[other].highest_version
             self._centre_changed.set()
@@ -176,10 +179,16 @@ def _is_doubtful(attempt: asyncio.Task[Response]) -> bool:
     return DEGRADED_HEADER in attempt.result().headers
 
 
-async def _fetch_health(client: OperatorTransport) -> Health:
+async def _fetch_rank(client: OperatorTransport, selections: Sequence[Sequence[int]]) -> list[Health]:
+    """Return the health of each selection of areas, worst first, and then that of the whole grid."""
+    *selected, whole = await asyncio.gather(*(_fetch_health(client, areas) for areas in [*selections, None]))
+    return [*sorted(selected), whole]
+
+
+async def _fetch_health(client: OperatorTransport, areas: Sequence[int] | None) -> Health:
     with contextlib.suppress(GridtwinError, TimeoutError):
         async with asyncio.timeout(PROBE_TIMEOUT_S):
-            status = await client.get_report("/v1/status", {}, VersionStatus)
+            status = await client.get_report("/v1/status", {"areas": areas}, VersionStatus, areas)
             return Health.STALE if status.stale else Health.TELEMETRY_LOST if status.telemetry_lost else Health.CURRENT
     return Health.UNAVAILABLE
 

@@ -20,7 +20,7 @@ class PairSubscription(Subscription):
         self._yielded: Update | None = None
 
     def _create_main_task(self) -> asyncio.Task[None]:
-        return asyncio.create_task(self._follow_centres())
+        return asyncio.create_task(self._follow_areas())
 
     def _connect_to_new_nodes(self) -> None:
         """The subscription of each centre has the connections."""
@@ -40,6 +40,15 @@ class PairSubscription(Subscription):
                     return update
             self._has_news.clear()
             await self._has_news.wait()
+
+    async def _follow_areas(self) -> None:
+        if self._areas is not None:
+            self._router.followed_areas.append(self._areas)
+        try:
+            await self._follow_centres()
+        finally:
+            if self._areas is not None:
+                self._router.followed_areas.remove(self._areas)
 
     async def _follow_centres(self) -> None:
         while True:

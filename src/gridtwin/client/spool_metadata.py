@@ -3,6 +3,8 @@
 import asyncio
 from collections.abc import Callable, Hashable, Iterable
 
+from gridtwin.client.spool_threads import start_write
+
 SENSOR_TABLE_KEY = "sensor_table"
 
 
@@ -32,6 +34,6 @@ class MetadataWriter:
             while self._queued_keys:
                 write = next(iter(self._queued_keys))
                 self._running_keys = self._queued_keys.pop(write)
-                await asyncio.to_thread(write)
+                await start_write(write)
         finally:
             self._running_keys, self._task = set(), None

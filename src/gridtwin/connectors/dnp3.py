@@ -15,7 +15,7 @@ from dnp3.transport.segment import TransportSegment
 from gridtwin.connectors.config import Dnp3Device
 from gridtwin.connectors.dnp3_frames import LINK_HEADER, split_frames
 from gridtwin.connectors.dnp3_objects import MAX_FRAGMENT_SIZE, decode_objects, format_address
-from gridtwin.connectors.samples import DeviceError, Sink
+from gridtwin.connectors.samples import HAS_INVALID_TIME, HAS_TIME, SAMPLES, DeviceError, Sink
 from gridtwin.connectors.schedule import SnapshotSchedule
 from gridtwin.model.sensors import Quality
 
@@ -30,7 +30,7 @@ RESPONSE, UNSOLICITED_RESPONSE = 0x81, 0x82
 RESET_LINK, TEST_LINK, CONFIRMED_DATA, UNCONFIRMED_DATA, REQUEST_LINK_STATUS = 0, 2, 3, 4, 9
 _IS_PRIMARY, _FRAME_COUNT_BIT = 0x40, 0x20
 _FIRST_AND_FINAL, _IS_UNSOLICITED = 0xC0, 0x10
-_RESTART, _OVERFLOW = int(IIN.DEVICE_RESTART), int(IIN.EVENT_BUFFER_OVERFLOW)
+_RESTART, _OVERFLOW, _NEEDS_TIME = int(IIN.DEVICE_RESTART), int(IIN.EVENT_BUFFER_OVERFLOW), int(IIN.NEED_TIME)
 _HAS_EVENTS = int(IIN.CLASS_1_EVENTS | IIN.CLASS_2_EVENTS | IIN.CLASS_3_EVENTS)
 _IS_REFUSED = int(IIN.NO_FUNC_CODE_SUPPORT | IIN.OBJECT_UNKNOWN | IIN.PARAMETER_ERROR)
 
@@ -149,6 +149,8 @@ class Dnp3Session:
         if indications & _OVERFLOW or (has_loss and not (is_snapshot and response.header.control.fir)):
             self.request_snapshot()
         self._has_backlog = bool(sample_count and indications & _HAS_EVENTS)
+        if indications & _NEEDS_TIME:  # Its clock is not set, and this master sets none.
+            SAMPLES["flags"][:sample_count] &= 0xFF ^ (HAS_TIME | HAS_INVALID_TIME)
         if sample_count:
             self._sink.add_samples(sample_count)
 

@@ -129,10 +129,7 @@ class LogicalGateway:
             self._map_sensors()
 
     async def close(self) -> None:
-        try:
-            self.report_queue()
-        finally:
-            await self.client.close()
+        await self.client.close()
         if self._refused_readings is not None:
             raise UnavailableError(
                 f"readings of gateway_id={self.client.gateway_id!r} could be neither sent nor spooled"
