@@ -43,14 +43,14 @@ async def shard(tmp_path):
 
 
 @contextlib.asynccontextmanager
-async def run_front_end(shard, points=POINTS):
+async def run_front_end(shard, points=POINTS, **options):
     """Yield a service, and the outstation whose two stations it reports as two gateways."""
     outstation = Outstation({station: np.array([True]) for station in (1, 2)})
     for station in (1, 2):
         set_position(outstation, station, CLOSED)
     async with await outstation.listen(0) as server:
         device = Iec104Device(name="front-end", host="127.0.0.1", port=server.sockets[0].getsockname()[1])
-        config = GatewayConfig(devices=[device], spool_directory=str(shard.spool_directory))
+        config = GatewayConfig(devices=[device], spool_directory=str(shard.spool_directory), **options)
         profiles = {
             name: ConnectionProfile(tuple(shard.addresses), shard.get_credential(name)) for name in ("gw-a", "gw-b")
         }
@@ -164,6 +164,12 @@ async def test_an_event_is_released_once_it_is_acknowledged_or_spooled(shard, is
         await wait_until(lambda: service.readers[0].points.event_log.released_count == 1)
         is_spooled = any(path.stem.isdecimal() for path in (shard.spool_directory / "gw-a.gateway").iterdir())
         assert OPEN in shard.read_values("cb-change") if is_connected else is_spooled
+
+
+@pytest.mark.parametrize("may_be_paused", [True, False])
+async def test_the_configuration_can_state_that_the_machine_is_never_paused(shard, may_be_paused):
+    async with run_front_end(shard, may_be_paused=may_be_paused) as (service, _):
+        assert service.gateways[0].client._clock.judges[0].boot.may_be_paused is may_be_paused
 
 
 async def test_the_failure_of_a_task_ends_the_service(shard, monkeypatch):

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from gridtwin.client.gateway_readings import ReadingBuffer
+from gridtwin.client.spool_repetitions import RepetitionFile
 from gridtwin.errors import InvalidInputError
 from gridtwin.protocol.batch import READING_DTYPE
 from gridtwin.protocol.gateway import SensorTable
@@ -68,3 +69,20 @@ def test_positions_with_one_event_time_are_not_repeated(values):
     for value in values:
         buffer.add_reading("cb", value, NOW_US, 0, NOW_US + 1000)
     assert list_repeated_values(buffer) == []
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+async def test_a_trip_that_is_four_hours_late_retracts_every_false_repetition(tmp_path, has_restarted):
+    table, trip_us, end_us = SensorTable(["cb"], [0], [0]), NOW_US + 100_000_000, NOW_US + 4 * 3600 * 10**6
+    buffer, file = ReadingBuffer(table, NOW_US), RepetitionFile(tmp_path / "repetitions.json", lambda: None)
+    buffer.add_reading("cb", "closed", NOW_US, 0, NOW_US)
+    for now_us in range(NOW_US, end_us, 9_000_000):
+        buffer.add_repetitions(now_us)
+    false_times_us = {item.event_time_us for item in buffer.take_new_repetitions() if item.event_time_us >= trip_us}
+    if has_restarted:
+        file.save_repetitions(buffer)
+        await file.wait_until_written()
+        file.restore_repetitions(buffer := ReadingBuffer(table, end_us))
+    buffer.add_reading("cb", "open", trip_us, 0, end_us)
+    assert len(false_times_us) > 1500
+    assert {item.event_time_us for item in buffer._readings if item.value == OPEN} == {trip_us, *false_times_us}

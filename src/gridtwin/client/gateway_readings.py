@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, NamedTuple
 import numpy as np
 
 from gridtwin.arrays import Int64Array, RecordArray
+from gridtwin.client.gateway_repetition_archive import RepetitionArchive
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position, Quality
 from gridtwin.protocol.batch import (
@@ -29,8 +30,8 @@ REPETITION_DELAY_US = 1_000_000
 """A repetition has an event time this far in the past, because a later change may not have been reported yet."""
 RECOVERY_DURATION_US = 3_000_000
 """After a pause or a step of the clock, the application has this long to report changes before any repetition."""
-MAX_RETRACTION_COUNT = 32
-"""The repetitions of one position that a late report can retract."""
+MIN_RECENT_COUNT, MAX_RECENT_COUNT = 16, 32
+"""Once a position has MAX_RECENT_COUNT repetitions, all but the last MIN_RECENT_COUNT of each move to the archive."""
 MAX_VALUE = float(np.finfo(np.float32).max)
 ROW_DTYPE = np.dtype([("wire_index", "<i4"), ("event_time_us", "<i8"), ("value", "<f8"), ("quality", "<i4")])
 """The fields of `Reading`."""
@@ -96,6 +97,7 @@ class ReadingBuffer:
         """By wire index, for a position that was dropped. An earlier report is history, however recent it is."""
         self.repetitions: Repetitions = {}
         """By wire index. They outlast the position, since a loss or a gap may be reported before the change."""
+        self.archive = RepetitionArchive()
         self.has_unsaved_repetitions = False
         self._new_repetitions: list[Reading] = []
         """They are sent only after `release_repetitions`."""
@@ -237,6 +239,7 @@ class ReadingBuffer:
             self.request_repetitions()
         if self._is_integrity_due:
             self._due_indices, self._is_integrity_due = set(self._positions), False
+            self._archive_repetitions()
         time_us = now_us - REPETITION_DELAY_US
         for index in sorted(self._due_indices) if time_us >= self._gap_end_us else ():
             if (position := self._positions.get(index)) is not None:
@@ -301,9 +304,18 @@ class ReadingBuffer:
         self._append_reading(reading, self._new_repetitions)
         self.has_unsaved_repetitions = True
         if not reading.quality:  # A flagged one is never trusted, so it needs no retraction.
-            repetitions = self.repetitions.setdefault(reading.wire_index, [])
-            repetitions.append(Repetition(reading, position.get_time_bounds_us()[1]))
-            del repetitions[:-MAX_RETRACTION_COUNT]
+            repetition = Repetition(reading, position.get_time_bounds_us()[1])
+            self.repetitions.setdefault(reading.wire_index, []).append(repetition)
+
+    def _archive_repetitions(self) -> None:
+        if max(map(len, self.repetitions.values()), default=0) < MAX_RECENT_COUNT:
+            return
+        for index, items in self.repetitions.items():
+            items.sort(key=lambda item: item.reading.event_time_us)
+            for item in items[:-MIN_RECENT_COUNT]:
+                self.archive.add_repetition(index, item.reading.value, item.reported_us, item.reading.event_time_us)
+            del items[:-MIN_RECENT_COUNT]
+        self.has_unsaved_repetitions = True
 
     def _update_position(self, reading: Reading, is_stamped_now: bool, now_us: int) -> _Position | None:
         """Return the new position if `reading` is the present one."""
@@ -332,18 +344,27 @@ class ReadingBuffer:
 
     def _retract_repetitions(self, reading: Reading, position: _Position | None, is_newest: bool, now_us: int) -> None:
         """Retract the repetitions that `reading` makes false, and repeat `position` after each."""
-        time_us, repetitions = reading.event_time_us, self.repetitions.get(reading.wire_index, [])
-        for item in [item for item in repetitions if time_us <= item.reading.event_time_us <= now_us]:
-            if time_us < item.reported_us and not is_newest:
+        index, time_us = reading.wire_index, reading.event_time_us
+        repetitions = [
+            Repetition(Reading(index, repeated_us, value, 0), reported_us)
+            for value, reported_us, repeated_us in self.archive.take_repetitions(index, time_us, is_newest)
+        ]
+        repetitions += self.repetitions.get(index, [])
+        if not repetitions:
+            return
+        kept = self.repetitions[index] = []
+        for item in repetitions:
+            is_affected = time_us <= item.reading.event_time_us <= now_us and (is_newest or time_us >= item.reported_us)
+            if is_affected:
+                item.reported_us, self.has_unsaved_repetitions = time_us, True
+            if not is_affected or item.reading[2:] == reading[2:]:
+                kept.append(item)
                 continue
-            item.reported_us, self.has_unsaved_repetitions = time_us, True
-            if item.reading[2:] != reading[2:]:
-                # Two values for one identity are a conflict, which is never trusted. A crash may have lost the first.
-                self._append_reading(item.reading)
-                self._append_reading(reading._replace(event_time_us=item.reading.event_time_us))
-                repetitions[:] = [other for other in repetitions if other is not item]
-                if position is not None:
-                    self._repeat_position(position, item.reading.event_time_us + 1)
+            # Two values for one identity are a conflict, which is never trusted. A crash may have lost the first.
+            self._append_reading(item.reading)
+            self._append_reading(reading._replace(event_time_us=item.reading.event_time_us))
+            if position is not None:
+                self._repeat_position(position, item.reading.event_time_us + 1)
 
     def _convert_value(self, wire_index: int, value: float | str) -> float:
         sensor_id = self.sensors.ids[wire_index]

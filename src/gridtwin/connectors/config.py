@@ -103,6 +103,8 @@ class GatewayConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_
     """`clients/gateways.toml`, or a directory with a profile GATEWAY_ID.toml for each gateway."""
     spool_directory: Text = "spool"
     flush_interval_s: Annotated[float, Meta(ge=0.001, le=0.5)] = 0.1
+    may_be_paused: bool | None = None
+    """As for `GatewayClient`."""
     metrics_address: tuple[Text, Port] | None = None
     format_version: int = 1
 

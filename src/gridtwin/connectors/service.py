@@ -303,11 +303,16 @@ class GatewayService:
                 group.create_task(start_gateway(index))
 
     def _create_client(self, gateway_id: str, **callbacks: Any) -> GatewayClient:
-        spool_directory = self._get_spool_path(gateway_id, "gateway")
-        options = {"spool_directory": spool_directory, "flush_interval_s": self._config.flush_interval_s}
         share_bytes = MAX_BUFFERED_BYTES // len(self._point_list.gateway_ids)
-        options["max_buffered_bytes"] = min(share_bytes, MAX_GATEWAY_BUFFERED_BYTES)
-        return GatewayClient.from_profile(gateway_id, self._profiles[gateway_id], **options, **callbacks)
+        return GatewayClient.from_profile(
+            gateway_id,
+            self._profiles[gateway_id],
+            spool_directory=self._get_spool_path(gateway_id, "gateway"),
+            flush_interval_s=self._config.flush_interval_s,
+            max_buffered_bytes=min(share_bytes, MAX_GATEWAY_BUFFERED_BYTES),
+            may_be_paused=self._config.may_be_paused,
+            **callbacks,
+        )
 
 
 def load_service(config_path: Path) -> tuple[GatewayConfig, GatewayService]:
