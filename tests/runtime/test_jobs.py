@@ -1,6 +1,10 @@
+import asyncio
+import errno
 import os
 import signal
 import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 import pytest
@@ -73,3 +77,26 @@ async def test_a_failed_child_is_replaced(create_process, code, options, expecte
 async def test_an_endless_job_ends_at_its_timeout(create_process):
     with pytest.raises(UnavailableError, match="timeout_s=1"):
         await create_process(timeout_s=1.0).run_job("compute(600)")
+
+
+async def test_a_job_does_not_wait_for_the_default_thread_pool(create_process):
+    loop, is_released = asyncio.get_running_loop(), threading.Event()
+    loop.set_default_executor(ThreadPoolExecutor(1))
+    blocker = loop.run_in_executor(None, is_released.wait)
+    try:
+        assert await create_process().run_job("b'done'") == b"done"
+    finally:
+        is_released.set()
+        await blocker
+
+
+async def test_a_child_that_cannot_start_fails_only_its_job(create_process, monkeypatch):
+    def refuse_process(*_, **__):
+        raise OSError(errno.ENOMEM, "Cannot allocate memory")
+
+    process = create_process()
+    with monkeypatch.context() as patch:
+        patch.setattr(jobs.subprocess, "Popen", refuse_process)
+        with pytest.raises(UnavailableError, match="cannot start"):
+            await process.run_job("b'done'")
+    assert await process.run_job("b'done'") == b"done"

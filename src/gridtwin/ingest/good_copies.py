@@ -17,6 +17,7 @@ from gridtwin.errors import DataDeletedError, UnavailableError
 from gridtwin.model.catalog import PointCatalog
 from gridtwin.model.sensors import Quality
 from gridtwin.protocol.batch import HAS_FUTURE_READINGS, HEADER_DTYPE, HEADER_SIZE, READING_DTYPE
+from gridtwin.runtime.tasks import start_task
 from gridtwin.telemetry.pages import PageCursor
 from gridtwin.telemetry.queries import ReadingPage
 from gridtwin.telemetry.scan import mix_bits
@@ -93,7 +94,7 @@ class GoodCopyFinder:
             time_range_us = int(times_us.min()), int(times_us.max()) + 1
             self._queue.append(_Lookup(*time_range_us, np.unique(sensor_keys), hashes, future))
             self._queued_reading_count += hashes.size
-            self._task = self._task or asyncio.create_task(self._run_lookups())
+            self._task = self._task or start_task(self._run_lookups())
         return key
 
     def _schedule_expiry(self, key: int) -> None:

@@ -18,6 +18,7 @@ from gridtwin.runtime.config import Address
 from gridtwin.runtime.connection_limits import ConnectionLimiter
 from gridtwin.runtime.http_input import INPUT_CPU, ThrottledTransport
 from gridtwin.runtime.rate_limits import RateLimiter, TokenBucket
+from gridtwin.runtime.tasks import start_task
 
 LISTEN_BACKLOG = 1024
 ACCEPT_INTERVAL_S = 0.002
@@ -144,7 +145,7 @@ class HttpListener:
             listener.setblocking(False)
             runner.app.on_response_prepare.append(self._prepare_response)
             await runner.setup()
-            task = asyncio.create_task(self._accept_connections(listener, runner, ssl_context))
+            task = start_task(self._accept_connections(listener, runner, ssl_context))
             try:
                 yield
             finally:

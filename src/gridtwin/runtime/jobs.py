@@ -14,6 +14,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import msgspec
@@ -85,6 +86,8 @@ class JobProcess:
         """`command` calls `serve_jobs`. `max_sleep_s` is for how long a job may wait without the CPU or a disk."""
         self._name, self._command, self._timeout_s, self._max_sleep_s = name, command, timeout_s, max_sleep_s
         self._environment = environment or {}
+        self._executor = ThreadPoolExecutor(1, "job")
+        """While a job waited for a thread of the default pool, its child would seem hung."""
         self._child: tuple[subprocess.Popen[bytes], socket.socket] | None = None
 
     @property
@@ -95,10 +98,14 @@ class JobProcess:
         """Return the job's output, or raise its error. If the child fails, raises UnavailableError."""
         if self._child is not None and self._child[0].poll() is not None:
             self.stop()
-        process, connection = self._child = self._child or self._start_child()
-        # The thread closes its own descriptor, whose number can therefore not be reused while it blocks.
-        exchange = asyncio.to_thread(_exchange_messages, connection.dup(), msgspec.msgpack.encode(job))
-        reply = asyncio.ensure_future(exchange)
+        request, loop = msgspec.msgpack.encode(job), asyncio.get_running_loop()
+        try:
+            process, connection = self._child = self._child or self._start_child()
+            # The thread closes its own descriptor, whose number can therefore not be reused while it blocks.
+            reply = loop.run_in_executor(self._executor, _exchange_messages, connection.dup(), request)
+        except (OSError, RuntimeError) as error:  # Descriptors, memory or threads are exhausted.
+            self.stop()
+            raise UnavailableError(f"the {self._name} process cannot start: {error}", RETRY_DELAY_S) from error
         try:
             if (cause := await self._watch_child(process.pid, reply)) is None:
                 return reply.result()
@@ -123,12 +130,15 @@ class JobProcess:
 
     def _start_child(self) -> tuple[subprocess.Popen[bytes], socket.socket]:
         connection, child_end = socket.socketpair()
-        with child_end:  # The event loop's own subprocess support would fork the whole node, and stall it meanwhile.
+        with child_end, contextlib.ExitStack() as cleanup:
+            cleanup.enter_context(connection)
+            # The event loop's own subprocess support would fork the whole node, and stall it meanwhile.
             process = subprocess.Popen(
                 bind_to_parent(self._command),
                 stdin=child_end.fileno(),
                 env={**os.environ, **self._environment},
             )
+            cleanup.pop_all()
         return process, connection
 
     async def _watch_child(self, pid: int, reply: asyncio.Future[bytes]) -> str | None:

@@ -15,6 +15,7 @@ from gridtwin.model.frame import CrewReport, Evidence, Frame
 from gridtwin.model.sensors import Position
 from gridtwin.model.state import State
 from gridtwin.model.system import System
+from gridtwin.runtime.tasks import start_task
 from gridtwin.telemetry import client
 from gridtwin.telemetry.crew_reports.client import SummaryQuery, is_known_superset
 from gridtwin.telemetry.crew_reports.core import (
@@ -338,7 +339,7 @@ class CrewReportTracker:
             await asyncio.sleep(delay_s)
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
-        task = asyncio.create_task(coroutine)
+        task = start_task(coroutine)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
         return task
