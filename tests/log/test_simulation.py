@@ -172,6 +172,15 @@ def test_two_restarted_replicas_store_entries_but_are_complete_only_once_the_thi
     assert all(simulation.is_visible("B", key) for key in keys[:-1])
 
 
+def test_a_failed_write_that_nothing_repeats_does_not_stall_a_replica_for_good(simulation):
+    simulation.isolate("A")
+    simulation.nodes["A"].fails_next_write = True
+    assert simulation.append("A") is not None
+    simulation.advance(2)
+    assert simulation.get_core("A").is_stalled
+    simulation.advance_until(lambda: not simulation.get_core("A").is_stalled)
+
+
 def test_a_replica_that_is_cut_off_stops_being_complete(simulation):
     """Refutes "a replica declines a frame only if it is behind the committed cut"."""
     simulation.isolate("C")

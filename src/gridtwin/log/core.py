@@ -294,6 +294,8 @@ class ReplicationCore:
         for kind, queued_bytes in self._queued_bytes.items():
             if queued_bytes:
                 self._unsynced_since_s.setdefault(kind, now_s)
+            elif now_s > self._write_retry_s + limits.caught_up_age_s:  # Nothing has repeated the failed write.
+                self._unsynced_since_s.pop(kind, None)
         self.is_stalled = now_s - min(self._unsynced_since_s.values(), default=now_s) > limits.contact_timeout_s
         for peer in self.peers.values():
             is_silent = peer.get_silence_s(now_s) > limits.contact_timeout_s
