@@ -151,3 +151,18 @@ async def test_a_log_node_knows_the_age_of_the_backup_without_the_metadata_store
     """A508."""
     path = locations.directory / name / "data/log-0-0/last-backup.json"
     assert math.isfinite(await durability.fetch_backup_age_s(MemoryStore(), get_system_time_us(), path))
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        (("backup", "first", ""), "is empty"),
+        (("backup", "first", "s3:/bucket"), "expected s3://"),
+        (("backup", "first", "first/model/backup"), "which is backed up"),
+        (("restore", "local", "third", "--archive", ""), "is empty"),
+        (("metadata", "snapshot", "first", ""), "is a directory"),
+    ],
+)
+def test_a_mistaken_location_is_refused(locations, monkeypatch, arguments, message):
+    monkeypatch.chdir(locations.directory)
+    assert message in run_command(*arguments, expected_status=1)

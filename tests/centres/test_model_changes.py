@@ -89,6 +89,7 @@ def test_a_stamp_outlasts_a_move_and_the_loss_of_the_metadata_store(pair, small_
 
 
 def test_the_repetition_of_an_interrupted_change_gives_a_new_gateway_its_credential(pair, small_system, tmp_path):
+    """A609."""
     model = EditedModel(small_system.grid, small_system.sensors)
     model = model.add_sensor("v-new", "gw-new", SensorKind.VOLTAGE_PU, int(small_system.grid.buses.id[0]), 0.004)
     path = save_model(model, tmp_path / "model")

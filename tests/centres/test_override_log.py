@@ -12,6 +12,8 @@ import pytest
 from gridtwin.centres.override_copier import OverrideCopier
 from gridtwin.centres.override_log import LoggedOverrides
 from gridtwin.errors import UnavailableError
+from gridtwin.log.lost_overrides import create_withdrawals
+from gridtwin.log.segment import Deletion, Segment, SegmentSummary
 from gridtwin.model.elements import ElementIndex
 from gridtwin.model.sensors import SensorKind
 from gridtwin.protocol.overrides import Override, OverrideIndex
@@ -114,3 +116,16 @@ async def test_a_write_is_refused_if_an_earlier_one_with_a_faster_clock_would_re
                 await copier.copy_now()
             with contextlib.nullcontext() if row else pytest.raises(UnavailableError, match="enter it at the partner"):
                 copier.require_no_later_record(record)
+
+
+def test_the_withdrawal_of_an_accepted_loss_does_not_end_a_newer_report_of_the_partner():
+    """A605."""
+    report = Override("breaker_position", 0, "ada", "Seen", NOW_US, NOW_US + 10**9, "open")
+    newer = Override("breaker_position", 0, "bob", "Seen", NOW_US + 10, NOW_US + 10**9, "closed")
+    summary = SegmentSummary(1, 0, 0, deletion=Deletion.LOST, newest_override_us=NOW_US + 20)
+    index = OverrideIndex(0)
+    for record in (report, *create_withdrawals([report], [Segment(0, 0, [], summary=summary)])):
+        index.add_override(record)
+    assert [index.select_active(NOW_US + offset_us) for offset_us in (20, 21)] == [[report], []]
+    index.add_override(newer)
+    assert index.select_active(NOW_US + 30) == [newer]

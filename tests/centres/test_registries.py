@@ -17,7 +17,7 @@ from gridtwin.cluster.registry_editor import RegistryEditor
 from gridtwin.cluster.rotation import begin_rotation, finish_rotation
 from gridtwin.errors import AuthenticationError, InvalidInputError
 from gridtwin.metadata.memory import MemoryStore
-from gridtwin.rollout.stamps import StampRecord, compute_stamp_us
+from gridtwin.rollout.stamps import PartnerState, StampRecord, choose_stamp_us, compute_stamp_us
 from gridtwin.runtime.config import NodeConfig
 from gridtwin.runtime.registry import State
 from gridtwin.runtime.rpc_roles import may_send, may_send_with_partner
@@ -127,6 +127,7 @@ async def test_a_restore_keeps_the_changes_that_the_partner_has_made(centres, tm
 
 
 def test_a_reset_keeps_a_revocation_that_the_partner_has_made(centres):
+    """A604."""
     north, south = centres
     revoked, valid = north.issue_credential("a"), north.issue_credential("b")
     south.copy_from(north)
@@ -217,3 +218,11 @@ def test_only_an_activated_change_has_its_stamp(record, hashes, expected_us):
         for number, name in enumerate(hashes, 1)
     ]
     assert compute_stamp_us(record, activations) == expected_us
+
+
+def test_a_change_outranks_the_partners_model_only_at_a_centre_that_is_not_behind():
+    assert choose_stamp_us(5, PartnerState(5), 100) == 100
+    assert 500 < choose_stamp_us(500, PartnerState(500), 100) != choose_stamp_us(500, PartnerState(500), 101)
+    assert 5 <= choose_stamp_us(5, PartnerState(50, failed_stamp_us=50), 100) < 50
+    with pytest.raises(InvalidInputError, match="still copying"):
+        choose_stamp_us(5, PartnerState(50), 100)

@@ -135,6 +135,7 @@ async def test_a_reset_cluster_checks_the_sensor_tables_of_gateways_as_a_restore
 
 
 async def test_a_reset_is_refused_while_a_log_node_may_be_paused(small_system, tmp_path):
+    """A607."""
     config_path = initialize_cluster(tmp_path, small_system, LAYOUT)
     shutil.rmtree(tmp_path / "data")
     address = load_config(config_path).get_nodes("log")[0].rpc_address

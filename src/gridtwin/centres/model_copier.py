@@ -13,12 +13,13 @@ import structlog
 from msgspec.structs import replace
 
 from gridtwin.centres.link import PartnerLink
-from gridtwin.errors import UnavailableError
+from gridtwin.errors import GridtwinError, UnavailableError
 from gridtwin.protocol.centres import ModelReply
 from gridtwin.rollout.stamps import read_stamp, update_partner_state
 from gridtwin.runtime.config import ClusterConfig
 from gridtwin.runtime.context import NodeContext
-from gridtwin.runtime.launcher import bind_to_parent, get_module_command
+from gridtwin.runtime.jobs import JobProcess
+from gridtwin.runtime.launcher import get_module_command
 
 CHILD_MODULE = "gridtwin.cli.model_copy"
 TURN_KEY = "centres/model-turn"
@@ -86,22 +87,16 @@ class ModelCopier:
         partner_data = verifier.partner_signed.data if verifier.partner_signed else None
         job = CopyJob(context.config, context.node.name, verifier.signed.data, partner_data, model)
         logger.info("model_copy_started", model_hash=model.model_hash)
-        pipe, command = asyncio.subprocess.PIPE, bind_to_parent(get_module_command(CHILD_MODULE))
+        child = JobProcess("model copy", get_module_command(CHILD_MODULE), COPY_TIMEOUT_S, max_sleep_s=COPY_TIMEOUT_S)
+        copying = asyncio.create_task(child.run_job(job))
         try:
-            child = await asyncio.create_subprocess_exec(*command, stdin=pipe, stdout=pipe)
-        except OSError as error:
-            return str(error)
-        output, deadline_s = (
-            asyncio.create_task(child.communicate(msgspec.json.encode(job))),
-            time.monotonic() + COPY_TIMEOUT_S,
-        )
-        try:
-            while not (await asyncio.wait([output], timeout=TURN_DURATION_US / 3e6))[0]:
-                if time.monotonic() > deadline_s:
-                    return f"it took over {COPY_TIMEOUT_S:g} s"
+            while not (await asyncio.wait([copying], timeout=TURN_DURATION_US / 3e6))[0]:
                 with contextlib.suppress(UnavailableError):
                     await self._take_turn()
+            copying.result()
+        except (GridtwinError, OSError) as error:
+            return str(error)
         finally:
-            if child.returncode is None:
-                child.kill()
-        return (output.result()[0].decode().strip() or f"exit status {child.returncode}") if child.returncode else ""
+            copying.cancel()
+            child.stop()
+        return ""

@@ -27,8 +27,8 @@ from gridtwin.versions.reader import VersionReader
 OVERRULED_KEY = "overruled"
 OVERRULED_LIFETIME_S = 2.0
 SHARD_TIMEOUT_S = 1.5
-OVERRULED_TIMEOUT_S = 0.75
-"""Both together are below the link's timeout, so that the answers of the other shards reach the partner."""
+REPLY_TIMEOUT_S = 2.25
+"""Below the link's timeout, so that the answers of the other shards reach the partner."""
 
 
 class LoggedOverrides:
@@ -144,7 +144,7 @@ class OverruledReports:
         manifest, now_s = self._reader.newest_manifest, time.monotonic()
         if manifest and (view.model_hash != self._model_hash or now_s - self._read_at_s > OVERRULED_LIFETIME_S):
             try:
-                async with asyncio.timeout(OVERRULED_TIMEOUT_S if reply.problem else SHARD_TIMEOUT_S):
+                async with asyncio.timeout(REPLY_TIMEOUT_S - SHARD_TIMEOUT_S * bool(reply.problem)):
                     records = await view.list_overruled(self._reader, manifest)
             except (UnavailableError, TimeoutError) as error:
                 reply.problem = reply.problem or f"the overruled reports are unavailable: {error!r}"

@@ -10,6 +10,7 @@ import typer
 
 from gridtwin.cli.connections import create_context, run_operation
 from gridtwin.cli.options import ConfigArgument
+from gridtwin.errors import InvalidInputError, UnavailableError
 
 if TYPE_CHECKING:
     from gridtwin.backup.snapshots import Backup
@@ -22,9 +23,19 @@ SnapshotOption = Annotated[int | None, typer.Option(min=1, help="As `backup` pri
 EndpointOption = Annotated[str | None, typer.Option(help="Of an S3-compatible server that holds the backup.")]
 
 
+def _require_text(**arguments: str | None) -> None:
+    """An unset shell variable would select the working directory, or a default."""
+    for name, value in arguments.items():
+        if value is not None and not value.strip():
+            raise InvalidInputError(f"{name}={value!r} is empty; expected a location")
+
+
 def _open_backup(location: str, endpoint_url: str | None) -> "Backup":
     from gridtwin.backup.snapshots import Backup
 
+    _require_text(location=location)
+    if location.lower().startswith("s3:") and not location.startswith("s3://"):
+        raise InvalidInputError(f"{location=} is invalid; expected s3://BUCKET/PREFIX, or a directory")
     return Backup(location if "://" in location else str(Path(location).resolve()), endpoint_url)
 
 
@@ -64,7 +75,6 @@ def _run_backup(config_path: Path, location: str, endpoint_url: str | None, veri
     from gridtwin.backup.verification import find_damage
     from gridtwin.cluster.durability import record_backup_time
     from gridtwin.cluster.key_directory import KeyDirectory
-    from gridtwin.errors import InvalidInputError, UnavailableError
     from gridtwin.model.times import format_time
     from gridtwin.runtime.authority import read_certificate
     from gridtwin.runtime.config_file import load_config, resolve_config_path
@@ -123,6 +133,7 @@ def restore_backup(
     from gridtwin.backup.restore import RestoreOptions, restore_cluster
     from gridtwin.model.times import format_time
 
+    _require_text(data_directory=data_directory, archive=archive, archive_mirror=archive_mirror)
     options = RestoreOptions(
         snapshot,
         host,

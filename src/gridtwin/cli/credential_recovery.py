@@ -1,13 +1,16 @@
 """`gridtwin credentials confirm` and `upgrade`, which give a restored or an old cluster its first registry."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from gridtwin.cli.connections import Connections, run_operation
 from gridtwin.cli.options import ConfigArgument
 from gridtwin.errors import InvalidInputError, NotFoundError
+
+if TYPE_CHECKING:
+    from gridtwin.runtime.config import ClusterConfig
 
 
 def confirm_credentials(
@@ -21,9 +24,7 @@ def confirm_credentials(
     ] = None,
 ) -> None:
     """After a restore, make the newest credentials that were found valid again. The cluster need not be running."""
-    from gridtwin.backup.registry_copies import copy_to_key_directories
     from gridtwin.backup.secret_files import describe_registry
-    from gridtwin.cli.registry_changes import create_editor, report_warning
     from gridtwin.cluster.confirmation import confirm_registry, find_registries, read_candidates, select_registry
     from gridtwin.cluster.credential_upgrade import format_names
     from gridtwin.runtime.config_file import load_config
@@ -38,6 +39,7 @@ def confirm_credentials(
                 f"{paths.directory} has no unconfirmed credentials; use `gridtwin credentials revoke`"
             )
         typer.echo("The credentials are confirmed already")
+        _distribute_registry(config)  # The earlier command may have been interrupted.
         return
     registry, withdrawn = select_registry(
         candidates + [item for path in sources or () for item in find_registries(path, paths)]
@@ -48,13 +50,22 @@ def confirm_credentials(
         ):
             raise NotFoundError(f"no person or gateway has name={name!r}, so no credential of it would be valid")
         registry = registry.revoke_subjects(*subjects)
-    signed = confirm_registry(config, registry)
+    confirm_registry(config, registry)
     typer.echo(f"The valid credentials are now {describe_registry(registry)}")
     if withdrawn:
         names = format_names([entry.name for entry in withdrawn])
         typer.echo(f"except these, which another restore of this cluster has revoked or replaced: {names}")
+    _distribute_registry(config)
+
+
+def _distribute_registry(config: "ClusterConfig") -> None:
+    from gridtwin.backup.registry_copies import copy_to_key_directories
+    from gridtwin.cli.registry_changes import create_editor, report_warning
+    from gridtwin.cluster.credential_upgrade import format_names
 
     async def distribute(cluster: Connections) -> list[str]:
+        if (signed := cluster.security.credentials.signed) is None:
+            return []
         copy_to_key_directories(signed, cluster.security.credentials.ca_certificate, report_warning)
         return await create_editor(cluster).distribute_registry(config.nodes, retries=False)
 

@@ -7,6 +7,7 @@ import typer
 
 from gridtwin.cli.connections import load_current_config, run_operation
 from gridtwin.cli.options import ConfigArgument
+from gridtwin.errors import InvalidInputError
 
 
 def create_snapshot(
@@ -15,6 +16,8 @@ def create_snapshot(
     """Save the index of stored history and what-if answers, and the ended sessions, while the cluster runs."""
     from gridtwin.cluster.metadata_recovery import save_snapshot
 
+    if output.is_dir():
+        raise InvalidInputError(f"output={str(output)!r} is a directory; expected a file")
     run_operation(load_current_config(config_path), lambda cluster: save_snapshot(cluster.store, output))
     typer.echo(f"Wrote {output}")
 

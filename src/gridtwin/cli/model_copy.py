@@ -1,7 +1,6 @@
-"""The child process of `centres.model_copier`. It reads a CopyJob, and prints the cause of a failure."""
+"""The child process of `centres.model_copier`."""
 
 import asyncio
-import sys
 import tempfile
 from functools import partial
 from pathlib import Path
@@ -12,7 +11,7 @@ import structlog
 from gridtwin.centres.link import PartnerLink
 from gridtwin.centres.model_copier import CopyJob
 from gridtwin.cli.connections import Connections, create_context, run_operation
-from gridtwin.errors import GridtwinError, InvalidInputError
+from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.model.storage import MANIFEST_NAME, ModelLocation
 from gridtwin.model.system import System
 from gridtwin.rollout.apply import ModelRollout
@@ -20,8 +19,9 @@ from gridtwin.rollout.difference import compare_models
 from gridtwin.rollout.overrides import OverrideGuard
 from gridtwin.rollout.stamps import adopt_stamp, read_stamp
 from gridtwin.rollout.successor import build_successor
+from gridtwin.runtime.jobs import prepare_child, serve_jobs
 from gridtwin.runtime.logs import configure_logging
-from gridtwin.runtime.priority import Priority, set_priority
+from gridtwin.runtime.priority import Priority
 from gridtwin.runtime.security import Security
 from gridtwin.runtime.status import require_one_release
 
@@ -69,20 +69,19 @@ async def _copy_model(job: CopyJob, cluster: Connections) -> None:
     await adopt_stamp(context, previous.content_hash, stamp_us)
 
 
-def main() -> None:
-    set_priority(Priority.INTERACTIVE)
-    job = msgspec.json.decode(sys.stdin.buffer.read(), type=CopyJob)
+def _run_job(job: CopyJob) -> bytes:
     configure_logging(job.node_name)
+    security = Security.for_node(job.config, job.config.get_node(job.node_name))
+    security.credentials.offer_registry(job.registry)
+    if job.partner_registry is not None:
+        security.credentials.offer_partner_registry(job.partner_registry)
     try:
-        security = Security.for_node(job.config, job.config.get_node(job.node_name))
-        security.credentials.offer_registry(job.registry)
-        if job.partner_registry is not None:
-            security.credentials.offer_partner_registry(job.partner_registry)
         run_operation(job.config, partial(_copy_model, job), security)
-    except (GridtwinError, OSError) as error:
-        print(error)
-        sys.exit(1)
+    except OSError as error:
+        raise UnavailableError(str(error)) from error
+    return b""
 
 
 if __name__ == "__main__":
-    main()
+    prepare_child(Priority.INTERACTIVE)
+    serve_jobs(CopyJob, _run_job)

@@ -40,8 +40,7 @@ def convert_segments(
     if not (files := _list_files(source_directory, output_directory)):
         raise InvalidInputError(f"{source_directory} has no segment of readings from an archive or a backup")
     limits = dict.fromkeys((file.stream_id for file in files), sys.maxsize) if entry_counts is None else entry_counts
-    if not (own_files := [file for file in files if file.first_index < limits.get(file.stream_id, 0)]):
-        raise InvalidInputError(f"{source_directory} has only readings that this cluster has never had")
+    own_files = [file for file in files if file.first_index < limits.get(file.stream_id, 0)]
     if len(own_files) < len(files):
         report(f"Skipping {len(files) - len(own_files)} segments that this cluster has never had")
     output_directory.mkdir(parents=True, exist_ok=True)

@@ -139,6 +139,12 @@ def create_withdrawal(override: Override, author: str, reason: str, time_us: int
     return Override(override.kind, override.sensor_index, author, reason, time_us, time_us)
 
 
+def create_exact_withdrawal(override: Override, author: str, reason: str, time_us: int) -> Override:
+    """It applies from `time_us` on, but replaces no record that was entered after `override`, as at the partner."""
+    withdrawal = create_withdrawal(override, author, reason, time_us)
+    return msgspec.structs.replace(withdrawal, first_created_at_us=override.entered_at_us + 1)
+
+
 def create_renewal(override: Override, now_us: int) -> Override | None:
     """Return the next record, if due: a tombstone unless `override` lasts until withdrawn. Every node gets the same."""
     count = (now_us - RENEWAL_LAG_US - override.created_at_us) // RENEWAL_INTERVAL_US

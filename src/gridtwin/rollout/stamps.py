@@ -48,7 +48,8 @@ def compute_stamp_us(record: StampRecord | None, activations: list[Activation]) 
 def choose_stamp_us(own_us: int, partner: PartnerState, now_us: int) -> int:
     """Return the stamp of a `model apply`. At a centre that is behind, it stays below the partner's."""
     if partner.stamp_us <= own_us:
-        return max(now_us, own_us + 1)
+        # After a clock that was ahead, two centres would otherwise give different models one stamp.
+        return now_us if now_us > own_us else own_us + 1 + now_us % 1_000_000
     if partner.failed_stamp_us != partner.stamp_us:
         raise InvalidInputError(
             "this centre is still copying the partner's newer model, so nothing was changed; "
