@@ -26,6 +26,8 @@ class Event(NamedTuple):
 
 
 class QueuingDevice:
+    queues_answers = False
+
     def __init__(self, generator):
         self.values = [0.0] * ANALOG_COUNT + [CLOSED]
         self.acknowledged = []
@@ -46,7 +48,7 @@ class QueuingDevice:
 
 
 class Iec104Outstation(QueuingDevice):
-    """Like lib60870, it answers an interrogation ahead of its events, and sends those at a fixed pace."""
+    """Like lib60870, it sends its events at a fixed pace, and an interrogation's answer ahead of them or behind."""
 
     config = Iec104Device(name="d", host="h")
     addresses = tuple(str(index + 1) for index in range(BREAKER + 1))
@@ -54,10 +56,11 @@ class Iec104Outstation(QueuingDevice):
     def __init__(self, generator):
         super().__init__(generator)
         self._pace_us, self._unacknowledged = generator.choice([0, 20_000, 100_000]), deque()
+        self.queues_answers = generator.random() < 0.3
         self.reset_connection()
 
     def reset_connection(self):
-        self._queue.extendleft(filter(None, reversed(self._unacknowledged)))
+        self._queue = deque(item for item in (*self._unacknowledged, *self._queue) if isinstance(item, Event))
         self._unacknowledged, self._answers, self._output = deque(), deque(), b""
         self._is_started, self._sent_count, self._received_count, self._next_event_us = False, 0, 0, 0
 
@@ -73,12 +76,13 @@ class Iec104Outstation(QueuingDevice):
             if not frame[2] & 1:
                 self._received_count += 1
                 analogs = b"".join(struct.pack("<fB", value, 0) for value in self.values[:BREAKER])
-                self._answers += [
+                answers = [
                     frame[6:8] + b"\x07" + frame[9:],
                     struct.pack("<BBHHHx", 13, 0x80 | ANALOG_COUNT, 20, 1, 1) + analogs,
                     struct.pack("<BBHHHxB", 3, 1, 20, 1, BREAKER + 1, self.values[BREAKER]),
                     frame[6:8] + b"\x0a" + frame[9:],
                 ]
+                (self._queue if self.queues_answers else self._answers).extend(answers)
 
     def take_output(self, now_us):
         output, self._output = self._output, b""
@@ -87,7 +91,7 @@ class Iec104Outstation(QueuingDevice):
                 event, asdu = None, self._answers.popleft()
             elif self._queue and now_us >= self._next_event_us:
                 event, self._next_event_us = self._queue.popleft(), now_us + self._pace_us
-                asdu = self._encode_event(event)
+                event, asdu = (event, self._encode_event(event)) if isinstance(event, Event) else (None, event)
             else:
                 break
             output += struct.pack("<BBHH", 0x68, 4 + len(asdu), self._sent_count << 1, self._received_count << 1) + asdu

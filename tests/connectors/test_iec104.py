@@ -178,6 +178,26 @@ def test_a_station_that_refuses_or_ignores_an_interrogation_is_voided(is_refused
     assert rtu.get_value("cb") is None
 
 
+def test_a_late_answer_does_not_pass_for_that_of_the_next_interrogation():
+    """The device queues its answers behind its events, and has a backlog of 10 s."""
+    rtu = Rtu()
+    for step in range(50):
+        output = rtu.advance_time(0.2) + rtu.send_asdu(13, struct.pack("<fB", step, 0), 2, cause=3)
+        if TEST_ACTIVATION in output:
+            rtu.receive_data(rtu.create_frame(13, struct.pack("<fB", step, 0), 3, cause=3) + TEST_CONFIRMATION)
+    rtu.send_asdu(3, b"\x02")
+    assert rtu.get_value("cb") is None
+    output = rtu.end_interrogation()
+    for _ in range(15):
+        if TEST_ACTIVATION in (request := rtu.advance_time(0.2)):
+            request += rtu.receive_data(TEST_CONFIRMATION)
+        if INTERROGATION in (output := output + request):
+            break
+    rtu.send_asdu(3, b"\x01")
+    assert INTERROGATION in output
+    assert rtu.get_value("cb") == OPEN
+
+
 def test_stations_that_ignore_their_interrogations_are_all_voided_within_5_s():
     stations = range(1, 8)
     rtu = Rtu([f"cb-{station},g,1,{station}" for station in stations])

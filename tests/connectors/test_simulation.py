@@ -50,6 +50,8 @@ class Simulation:
         self.readings = [[] for _ in self.device.values]
         self.gap_times_us = [math.inf]
         """Where the gateway's claims end."""
+        self.has_stalled = False
+        """The link was silent for less than its timeout."""
         self._fault_ends_us = dict.fromkeys(FAULTS, 0)
         self._clock_error_us = self._durable_until_us = 0
         self._start_gateway()
@@ -75,6 +77,7 @@ class Simulation:
 
     def _start_fault(self, name):
         self._fault_ends_us[name] = self.now_us + self._generator.choice([1, 5, 20]) * 1_000_000
+        self.has_stalled |= name == "silent link" and self._fault_ends_us[name] == self.now_us + 1_000_000
         if name == "crash" and self._tag_error_us <= 0:  # The verdict on a fast clock would not outlast it.
             self.gap_times_us.insert(-1, self._durable_until_us + 1000)
             self._start_gateway()
@@ -192,6 +195,8 @@ def test_acknowledged_events_are_stored_and_good_readings_were_true(device_type,
     max_lead_us = (simulation.resolution_us or 0) + 50_000
     if device_type is Concentrator:
         max_age_us = max_lead_us = 0
+    elif simulation.device.queues_answers or simulation.has_stalled:
+        max_age_us += simulation.device.config.timeout_s * 1e6
     for index, readings in enumerate(simulation.readings):
         assert any(not reading.quality for reading in readings)
         for reading, next_us in list_used_readings(readings):

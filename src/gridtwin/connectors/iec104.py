@@ -25,6 +25,8 @@ SEND_WINDOW = 12
 """The standard's k."""
 ACKNOWLEDGEMENT_TIMEOUT_US = 15_000_000
 """The standard's t1. A device may delay its acknowledgement by t2, which is 10 s."""
+MAX_ANSWER_DELAY_US = 60_000_000
+"""Without other evidence, an interrogation counts as ignored after this long, rather than as queued."""
 MIN_LENGTH, MAX_LENGTH = 4, 253
 START_ACTIVATION, START_CONFIRMATION, TEST_ACTIVATION, TEST_CONFIRMATION = 0x07, 0x0B, 0x43, 0x83
 END_OF_INITIALIZATION, INTERROGATION = 70, 100
@@ -59,6 +61,8 @@ class Iec104Session:
         """Those whose points need no interrogation in time, since they are void. They come last, in this order."""
         self._interrogation_times_us: dict[int, int] = {}
         """By station, when its running interrogation was last heard of."""
+        self._overdue_periods_us: dict[int, tuple[int, int]] = {}
+        """By station, from and until when a late answer may come. It would pass for that of another interrogation."""
 
     def format_address(self, key: int) -> str:
         return str(split_key(key)[1])
@@ -75,6 +79,7 @@ class Iec104Session:
         for station, time_us in list(self._interrogation_times_us.items()):
             if now_us > time_us + self._timeout_us:
                 self._finish_interrogation(station)
+                self._overdue_periods_us[station] = now_us, now_us + MAX_ANSWER_DELAY_US
                 self._end_cycle(station, now_us)
         self._start_interrogations(now_us)
         self._acknowledge_frames(1, now_us)
@@ -160,6 +165,11 @@ class Iec104Session:
                 self._interrogation_times_us[station] = now_us
             elif type_id == INTERROGATION:  # Terminated or refused.
                 self._finish_interrogation(station)
+                self._overdue_periods_us.clear()  # A queue would have delivered the earlier answers first.
+        elif type_id == INTERROGATION and station in self._overdue_periods_us:
+            # The queue may also hold an answer for an earlier connection, which has passed for one of this one.
+            interval_us = round(self._device.poll_interval_s * 1e6)
+            self._overdue_periods_us[station] = now_us, now_us + interval_us + self._timeout_us
 
     def _count_frames(self, received_count: int, acknowledgement: int) -> None:
         pending_count = (self._send_sequence - acknowledgement) % SEQUENCE_MODULUS
@@ -186,11 +196,20 @@ class Iec104Session:
             self.request_snapshot()
         self._due_stations.clear()
 
+    def _is_overdue(self, station: int, now_us: int) -> bool:
+        from_us, until_us = self._overdue_periods_us.get(station, (0, 0))
+        return self._queue_monitor.proven_us <= from_us and now_us < until_us
+
     def _start_interrogations(self, now_us: int) -> None:
         due, running = self._due_stations, self._interrogation_times_us
         if self._is_started and not due and not running and self._schedule.take_turn(now_us):
             due.extend(station for station in self._stations if station not in self._unconfirmed_stations)
-            due.extend(self._unconfirmed_stations)
+            for station in self._unconfirmed_stations:
+                if self._is_overdue(station, now_us):  # As after an unanswered one, only recent events still count.
+                    self._sink.finish_snapshot(station)
+                    self._sink.begin_snapshot(station)
+                else:
+                    due.append(station)
         while due and len(running) < self._device.max_interrogation_count and len(self._send_times_us) < SEND_WINDOW:
             station = due.popleft()
             running[station] = now_us

@@ -27,7 +27,9 @@ class QueueMonitor:
         self._acknowledgements: deque[tuple[int, int]] = deque(maxlen=ACKNOWLEDGEMENT_COUNT)
         """The time and the count of the last ones."""
         self._round_trips_us: deque[int] = deque(maxlen=ROUND_TRIP_COUNT)
-        self._read_us, self._proven_us = now_us, 0
+        self._read_us = now_us
+        self.proven_us = 0
+        """When the queue was last proven empty."""
 
     def record_acknowledgement(self, now_us: int) -> None:
         self._acknowledged_count = self.received_count
@@ -36,10 +38,11 @@ class QueueMonitor:
     def handle_confirmation(self, probe_us: int, now_us: int) -> None:
         """STARTDT or TESTFR was sent at `probe_us`. What its round trip exceeds the shortest by may be a stall."""
         self._round_trips_us.append(now_us - probe_us)
+        stall_us = now_us - probe_us - min(self._round_trips_us)
         if len(self._round_trips_us) == 1 or self.received_count != self._read_count:
             self._read_us = now_us
-        elif self._is_silent(probe_us + min(self._round_trips_us), probe_us):
-            self._proven_us = now_us
+        elif self._is_silent(now_us - stall_us, probe_us - stall_us):  # It may have been in either direction.
+            self.proven_us = now_us
             self._sink.confirm_drained()
 
     def finish_read(self, now_us: int) -> None:
@@ -56,7 +59,7 @@ class QueueMonitor:
 
     def needs_probe(self, now_us: int) -> bool:
         """Return whether a proof is due, and a test frame would probably give it."""
-        is_due = self._proven_us < now_us - PROOF_INTERVAL_US and bool(self._round_trips_us)
+        is_due = self.proven_us < now_us - PROOF_INTERVAL_US and bool(self._round_trips_us)
         return is_due and self._is_silent(now_us + self._round_trips_us[-1], now_us)
 
     def _is_silent(self, end_us: int, sent_us: int) -> bool:
