@@ -28,7 +28,7 @@ from gridtwin.simulator.sampling import create_generator
 from gridtwin.verification.accuracy import SampleEvaluation
 from gridtwin.verification.check_state import Observable, StateChecker
 from gridtwin.verification.clock import format_offset
-from gridtwin.verification.false_values import ErrorMonitor, check_past_state
+from gridtwin.verification.false_values import ErrorMonitor, check_durations, check_past_state
 from gridtwin.verification.records import MAX_DURATIONS_S
 from gridtwin.verification.summary import Findings
 
@@ -61,6 +61,8 @@ class Result:
     examples: list = field(default_factory=list)
     exception: str = ""
     cpu_s: float = 0.0
+    has_lasting_error: bool = False
+    """In the live versions, before the checker's exemptions."""
 
     @property
     def coverage(self):
@@ -130,6 +132,11 @@ async def replay_instance(instance, options, inspect=None):
         sum(state_findings.violation_counts.values()),
         findings.examples.get("P5", []) + [examples[0] for examples in state_findings.examples.values() if examples],
     )
+    times_us = np.array([version.received_at_us for version in monitor.versions])
+    result.has_lasting_error = any(
+        check_durations(simulation, name, times_us, [version.tables[table] for version in monitor.versions], Findings())
+        for table, name in enumerate(MAX_DURATIONS_S)
+    )
     return result, errors
 
 
@@ -189,6 +196,7 @@ def print_report(results):
     for name in TIMINGS:
         groups[f"timing {name}"] = [result for result in results if result.description.endswith(f", {name}")]
     print_table(groups | {"all": results})
+    print(f"{sum(result.has_lasting_error for result in results)} instances have a lasting error before exemptions")
     print(f"{np.mean([result.cpu_s for result in results]):.2f} CPU-seconds for each instance")
 
 
