@@ -57,7 +57,7 @@ Only the filter for bursts removes steps, and it then keeps the stepped value as
 There, other doubts happen to widen the sigma for longer, and the same value is false from 11.4 s until that replay ends at 12.4 s. A case on ten buses in `tests/known_bugs/test_field_faults.py` fails alike in both: an error of 20 Mvar keeps a sigma of 5.1 Mvar
 without a burst, and has 0.9 after one.
 
-A likely fix keeps the revoked step's size for the protection levels, until a clean reading has returned to the earlier value. It was not tried.
+[It has since been fixed](bugs/E29-step-revoked-as-noise.md). The plan was this: a likely fix keeps the revoked step's size for the protection levels, until a clean reading has returned to the earlier value.
 It needs that earlier value in the facts, because a return from a burst's variance is no step, and every burst would otherwise widen sigmas for good.
 
 ## Late gateways (E28)

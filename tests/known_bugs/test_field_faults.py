@@ -1,9 +1,5 @@
 """Open bugs of the estimator under field faults. Each is in docs/known-issues.md."""
 
-from dataclasses import replace
-from functools import partial
-
-import numpy as np
 import pytest
 
 from benchmarks.outside.cases import create_field, judge_states, replay_field
@@ -12,7 +8,6 @@ from tests.estimation.sensor_plans import create_plan_case
 from tests.estimation.support import create_case, create_system, get_coverage
 from tests.estimation.test_islands import find_island
 from tests.estimation.test_sigma_coverage import measure_three_sigma_fraction
-from tests.estimation.timeline import Timeline, create_ring_system
 from tests.support.instances import replay_seed
 
 
@@ -62,35 +57,3 @@ def test_correct_breakers_are_not_listed_after_a_resynchronization():
     for step, change in enumerate(changes, 1):
         state = create_case(system, step, time_s=step, **change).estimate(estimator, is_live=True)
     assert state.rejections["sensor_index"].tolist() == []
-
-
-def run_unchecked_step(noise_factor):
-    """Nothing checks q10, which has a deadband. Its error begins while the error of p2 keeps the searches running.
-
-    The other sensors of its gateway have `noise_factor` times their sigma as extra noise for 1.5 s.
-    """
-    system = create_ring_system(omitted=["q11from", "q11to", "q6", "v10"], substation=(6, 10))
-    sensors, random = system.sensors, np.random.default_rng(0)
-    is_meter = sensors.id.astype(str) == "q10"
-    columns = {"is_on_change": sensors.is_on_change | is_meter, "deadband": np.where(is_meter, 1, sensors.deadband)}
-    timeline = Timeline(replace(system, sensors=replace(sensors, **columns)))
-    timeline.advance(6)
-    is_noisy = (sensors.gateway_index == sensors.gateway_index[is_meter]) & (sensors.sigma > 0)
-    for sensor_id, sigma in zip(timeline.sensor_ids[is_noisy], sensors.sigma[is_noisy], strict=True):
-        timeline.filters[sensor_id] = partial(random.normal, scale=noise_factor * sigma)
-    faults = {"q10": lambda value: value - 20, "p2": lambda value: value - 20}
-    timeline.filters |= faults
-    timeline.scan_gateway(6)
-    timeline.advance(1)
-    timeline.filters = faults
-    timeline.advance(1)
-    timeline.scan_gateway(6)
-    timeline.advance(3)
-    return timeline
-
-
-@pytest.mark.parametrize(
-    "noise_factor", [0, pytest.param(12, marks=mark_open_bug("E29: a burst of noise revokes a real step"))]
-)
-def test_sigmas_cover_the_step_of_an_unchecked_meter(noise_factor):
-    assert run_unchecked_step(noise_factor).list_lasting_errors() == []

@@ -32,6 +32,7 @@ from gridtwin.estimation.measurements.tracks import (
     get_aged_variance,
     get_burst_variance,
     is_step,
+    measure_lasting_step,
     update_track,
 )
 from gridtwin.estimation.network.layout import Tables
@@ -295,6 +296,16 @@ def _revoke_noisy_step(tables: Tables, track: RecordArray, target: RecordArray, 
 
 
 @compile_inline
+def _restore_real_step(tables: Tables, track: RecordArray, target: RecordArray) -> bool:
+    """Return whether a step that was taken for noise has lasted. It gets no time, so only the sigmas allow for it."""
+    fact, size = tables.facts[target["row"]], measure_lasting_step(track) * target["scale"]
+    if fact.step_size > 0 or size == 0:
+        return False
+    fact.step_size = size
+    return True
+
+
+@compile_inline
 def _get_burst_odds(step_counts: FloatArray, gateway: int) -> float:
     reverted_count, confirmed_count = PRIOR_STEP_COUNTS
     for counts in step_counts:
@@ -310,7 +321,8 @@ def filter_quantities(
 ) -> tuple[bool, bool]:
     """Add `quantities` to the tracks.
 
-    Return whether any reading is noisy, in which case `filtered` is set, and whether one had passed as a step.
+    Return whether any reading is noisy, in which case `filtered` is set, and whether a step has turned out to be
+    noise, or the reverse.
     """
     tables, step_counts, filtered = arrays.tables, arrays.step_counts, arrays.filtered
     elapsed_us, arrays.as_of_us = abs(as_of_us - arrays.as_of_us), as_of_us
@@ -350,4 +362,6 @@ def filter_quantities(
                 arrays.is_active[gateway] = is_filtered = True
                 _filter_quantity(tables, track, arrays.quantity_map[index].row, filtered[index], as_of_us)
                 has_revoked_step |= _revoke_noisy_step(tables, track, arrays.quantity_map[index], filtered[index].value)
+            elif track.kind != ANGLE:
+                has_revoked_step |= _restore_real_step(tables, track, arrays.quantity_map[index])
     return is_filtered, has_revoked_step

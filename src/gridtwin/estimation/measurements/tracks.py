@@ -35,6 +35,8 @@ TRACK_DTYPE = np.dtype(
         ("current", READING_DTYPE),
         ("previous", READING_DTYPE),
         ("clean", READING_DTYPE),  # The latest one outside a burst that another reading or the estimate confirmed.
+        ("quiet_value", "f4"),  # Of the latest earlier one outside a burst, also an unconfirmed one.
+        ("quiet_variance", "f4"),  # 0 without one.
         ("innovation", "f4"),  # `current` minus the nearer of the other two; NaN if that is no evidence.
         ("innovation_variance", "f4"),
         ("nominal_variance", "f4"),  # Of `current`, without the noise that its frame has found.
@@ -74,6 +76,15 @@ def _agrees(first: RecordArray, second: RecordArray) -> bool:
 
 
 @compile_inline
+def measure_lasting_step(track: RecordArray) -> float:
+    """Return the size of the step from the last reading before a burst to the first after it; 0 without one."""
+    current, variance = track["current"], float(track["quiet_variance"])
+    is_after_burst = track["previous"]["factor"] > 1 and current["factor"] == 1 and current["time_us"] > 0
+    size = abs(float(current["value"] - track["quiet_value"]))
+    return size * bool(is_after_burst and variance > 0 and size**2 > STEP_SIGMAS**2 * (variance + current["variance"]))
+
+
+@compile_inline
 def _copy_reading(source: RecordArray, target: RecordArray) -> None:
     target["value"], target["variance"], target["factor"] = source["value"], source["variance"], source["factor"]
     target["time_us"], target["oldest_time_us"] = source["time_us"], source["oldest_time_us"]
@@ -87,6 +98,7 @@ def _retire_reading(track: RecordArray, row: RecordArray, step_counts: FloatArra
     if clean["time_us"] > 0 and is_repeated != is_returned and not _agrees(previous, clean):
         step_counts[int(is_repeated)] += 1
     if current["factor"] == 1:
+        track["quiet_value"], track["quiet_variance"] = current["value"], current["variance"]
         redundancy = 1 - row["weight"] * row["variance"]
         is_checked = row["weight"] > 0 and row["verdict"] == ACCEPTED and redundancy > MIN_CHECKED_REDUNDANCY
         is_checked &= row["residual"] ** 2 * row["weight"] < 9 * redundancy
