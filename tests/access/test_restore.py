@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from gridtwin.backup.registry_copies import copy_to_key_directories
 from gridtwin.backup.restore import RestoreOptions, restore_cluster
 from gridtwin.backup.snapshots import Backup
 from gridtwin.cluster.backup_key import create_share
@@ -24,7 +25,7 @@ from tests.cluster.test_commands import fetch_url, run_command
 from tests.cluster.test_rollback import wait_for_version
 from tests.log.harness import flip_byte
 from tests.polling import wait_until
-from tests.support.credentials import fetch_credential
+from tests.support.credentials import LocalIssuer, fetch_credential
 
 NAMES = ["viewer", "operator", "administrator", "ada"]
 
@@ -65,6 +66,18 @@ def list_valid_names(original, directory):
         except (AuthenticationError, UnavailableError):
             continue
     return names
+
+
+def test_a_revocation_under_a_new_authority_outlasts_another_restore(original, tmp_path, monkeypatch):
+    """A610."""
+    monkeypatch.setenv("GRIDTWIN_KEY_DIRECTORY", str(shutil.copytree(original.directory / "keys", tmp_path / "keys")))
+    restore(original, tmp_path / "first", has_new_authority=True)
+    security = Security.from_config(load_config(tmp_path / "first"))
+    LocalIssuer(security).revoke_credentials("ada")
+    copy_to_key_directories(security.credentials.signed, security.credentials.ca_certificate, print)
+    restore(original, tmp_path / "second", has_new_authority=True)
+    run_command("credentials", "confirm", tmp_path / "second")
+    assert list_valid_names(original, tmp_path / "second") == ["administrator"]
 
 
 def test_a_backup_holds_no_key_or_credential_in_clear(original):

@@ -162,7 +162,11 @@ def restore_credentials(
     retire_certificates(paths)
     delete_cluster_keys(paths)
     if is_new_authority:
-        create_authority(paths)
+        successor = create_authority(paths).certificate
+        try:
+            KeyDirectory(ca_certificate).add_successor(successor)
+        except OSError as error:
+            report(f"warning: another restore of this backup will not find later revocations: {error}")
         report(f"Every profile needs the content of {paths.ca_certificate} as its ca_certificate")
     certify_nodes(config, config.nodes)
     is_recorded = any(
