@@ -52,7 +52,8 @@ async def test_a_drain_waits_while_the_others_cannot_commit_together(tmp_path, m
         monkeypatch.setattr(cluster["b0"].writer, "write_entry", lambda entry: None)  # Its disk hangs.
         await drain_node(cluster, "c0")
         get_status = cluster.services["c0"].get_status
-        await wait_until(lambda: get_status().state == "draining" or get_status().drain_problem)
+        await wait_until(lambda: cluster.services["c0"]._identity.value.is_drain_requested)
+        await asyncio.sleep(0.5)
         await cluster.append("a0", b"on a0 and c0")
         await wait_until(lambda: get_status().drain_problem == "member b0 does not store entries")
         assert has_members(cluster, "a0", {"a0", "b0", "c0"})
