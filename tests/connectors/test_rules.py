@@ -146,6 +146,30 @@ def test_a_link_that_is_never_silent_is_judged_by_its_polls(lag_count):
             station.send_snapshot(dict.fromkeys(addresses, step), is_drained=False)
 
 
+def test_a_backlog_of_coarse_values_that_match_a_poll_by_chance_is_no_proof():
+    addresses = range(2, 8)
+    station = Station([f"p{address},g,{address}" for address in addresses])
+    for _ in range(5):
+        station.send_snapshot(dict.fromkeys(addresses, 50), is_drained=False)
+        for value in (51, 50, 51):
+            for address in addresses:
+                station.send_sample(address, value)
+        assert station.get_value("p7") is None
+        station.wait(2)
+
+
+def test_events_that_a_poll_overtakes_by_milliseconds_prove_the_link_prompt():
+    addresses = range(2, 8)
+    station = Station([f"p{address},g,{address}" for address in addresses])
+    for step in range(1, 40):
+        station.wait(0.5)
+        if step % 4 == 0:
+            station.send_snapshot(dict.fromkeys(addresses, step), is_drained=False)
+        for address in addresses:
+            station.send_sample(address, step)
+        assert step < 10 or station.get_value("p7") == step
+
+
 def test_a_queued_event_keeps_its_time_behind_a_newer_poll(station):
     station.send_sample(POWER, 51, age_s=0.3)
     station.wait(2)

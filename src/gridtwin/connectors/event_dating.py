@@ -14,6 +14,7 @@ MIN_COMPARED_COUNT = 4
 """Fewer polled values can equal old events by chance."""
 MIN_MATCH_RATIO = 4
 """Changes that are still queued, against those delivered in MAX_EVENT_AGE_US, give the delay as a fraction of that."""
+MAX_MATCH_DELAY_US = 500_000
 RENEWAL_AGE_US = 2_400_000
 """An event without a time requests a snapshot if the queue was last drained this long ago, until the proof is twice as
 old as it may be. More polls would only delay a real backlog."""
@@ -42,7 +43,9 @@ def record_polled_value(link: Record, point: Record, value: float) -> None:
 def finish_comparison(link: Record) -> None:
     """This is the only proof on a link that is never silent."""
     if link["matched_count"] + link["unmatched_count"] >= MIN_COMPARED_COUNT:
-        if link["matched_count"] >= MIN_MATCH_RATIO * link["unmatched_count"]:
+        excess = MIN_MATCH_RATIO * link["unmatched_count"] - link["matched_count"]
+        link["missing_count"], link["missing_us"] = -(-excess // (MIN_MATCH_RATIO + 1)), link["compared_us"]
+        if excess <= 0:
             link["drained_us"] = max(link["drained_us"], link["compared_us"] - 1)
         link["matched_count"] = link["unmatched_count"] = 0
 
@@ -60,10 +63,29 @@ def _follows_silence(link: Record, point: Record, time_us: int) -> bool:
 
 
 @compile_inline_kernel
-def can_date_by_arrival(link: Record, point: Record, value: float) -> bool:
+def record_event_value(link: Record, point: Record, value: float) -> None:
+    """Count a match that follows its poll closely. Call it before `event_value` changes.
+
+    A backlog of coarse values has such matches by chance, so those of a point whose values recur only renew a proof.
+    """
+    if value != point["event_value"]:
+        if value == point["earlier_event_value"]:
+            point["recurred_us"] = link["monotonic_us"]
+        point["earlier_event_value"] = point["event_value"]
+    if not point["poll_ahead_us"] or value != point["polled_value"]:
+        return
+    is_compared = not point["is_discrete"] and point["poll_ahead_us"] >= link["missing_us"]
+    is_compared = is_compared and link["now_us"] - link["missing_us"] <= MAX_MATCH_DELAY_US
+    if is_compared and (is_prompt(link, point) or point["recurred_us"] < link["monotonic_us"] - AGE_WINDOW_US):
+        link["missing_count"] -= 1
+        if link["missing_count"] == 0:
+            link["drained_us"] = max(link["drained_us"], link["missing_us"] - 1)
+    point["poll_ahead_us"] = 0
+
+
+@compile_inline_kernel
+def can_date_by_arrival(link: Record, point: Record) -> bool:
     """For an event without a time. It must also not be a predecessor of a polled value that has overtaken it."""
-    if value == point["polled_value"]:
-        point["poll_ahead_us"] = 0
     return bool(point["has_snapshot"] and _follows_silence(link, point, point["poll_ahead_us"]))
 
 

@@ -16,6 +16,8 @@ POINT_DTYPE = np.dtype(
         ("newest_stored_us", "<i8"),  # The time of that sample's reading.
         ("history_end_us", "<i8"),  # Of the last reading that ended the use of an analog value in history.
         ("event_value", "<f8"),  # With `event_quality`, of the last event. It counts only with `has_event`.
+        ("earlier_event_value", "<f8"),  # Of the last event that differed from it.
+        ("recurred_us", "<i8"),  # Monotonic. An event has returned to that value.
         ("good_value", "<f8"),  # Of the last sample without a quality flag.
         ("polled_value", "<f8"),  # Of the last such sample that was polled.
         ("polled_us", "<i8"),
@@ -76,6 +78,8 @@ LINK_DTYPE = np.dtype(
         ("compared_us", "<i8"),  # The arrival of the first polled value in the two counts.
         ("matched_count", "<i4"),  # Polled changes that an event had delivered before.
         ("unmatched_count", "<i4"),
+        ("missing_count", "<i4"),  # The matches that the last comparison lacked.
+        ("missing_us", "<i8"),  # Its `compared_us`.
         ("has_queue", "?"),  # False for a stream of frames.
         ("has_undated_event", "?"),  # Since `drained_us`. It has voided its point.
     ],

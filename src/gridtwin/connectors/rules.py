@@ -241,6 +241,7 @@ def _apply_sample(
     if time_us and time_us == point["newest_us"] and is_repetition:
         return UNCHANGED, False
     if not is_polled:
+        dating.record_event_value(link, point, value)
         point["event_value"], point["event_quality"] = value, quality
         point["has_event"] = point["is_event_source"] = True
 
@@ -249,7 +250,7 @@ def _apply_sample(
         return MISTIMED, is_discrete
     if time_us:
         return _apply_timed_sample(entries, lists, link, point, group, is_polled, time_us, value, quality, frozen_flag)
-    if dating.can_date_by_arrival(link, point, value):
+    if dating.can_date_by_arrival(link, point):
         point["confirmed_us"] = now_us
         outcome = _forward_sample(entries, lists, point, now_us, value, quality | frozen_flag)
         return outcome, dating.needs_renewal(link)
