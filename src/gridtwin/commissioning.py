@@ -14,7 +14,7 @@ from gridtwin.model.graph import find_components
 from gridtwin.model.grid import Grid, get_end_buses
 from gridtwin.model.importers.measurements import EMBEDDED_TIME_US
 from gridtwin.model.importers.system import read_model_with_sensors
-from gridtwin.model.power_flow import PowerFlow, solve_power_flow
+from gridtwin.model.power_flow import MIN_VOLTAGE_PU, PowerFlow, solve_power_flow
 from gridtwin.model.sensors import FIRST_BRANCH_KIND, QUANTITY_KINDS, Position, Readings, SensorKind
 from gridtwin.model.state import Label, State, ValueFlag
 from gridtwin.model.system import System
@@ -29,8 +29,8 @@ VOLTAGE_VARIANCE_ERROR = 0.05
 """Beside tight constraints, the variance of a critical voltage comes out up to 1.5% too small."""
 SIGMA_PU = 5e-4
 MAX_SUGGESTION_COUNT = 100
-LOAD_SCALES = (1.0, 0.3)
-"""If the model's power flow has no solution, the check uses a lighter load."""
+OPERATING_POINTS = ((0.3, False), (1.0, True), (0.3, True), (0.01, True))
+"""For an island without a solution, in turn: the factor of its schedules, and whether its setpoints become 1 pu."""
 
 
 class Suggestion(msgspec.Struct):
@@ -109,13 +109,35 @@ def _equalize_sigmas(system: System) -> System:
 
 
 def _solve_base_case(grid: Grid) -> PowerFlow:
-    for scale in LOAD_SCALES:
-        load_p_mw, load_q_mvar = scale * grid.buses.load_p_mw, scale * grid.buses.load_q_mvar
-        generator_p_mw = scale * grid.generators.p_mw
-        flow = solve_power_flow(grid, load_p_mw=load_p_mw, load_q_mvar=load_q_mvar, generator_p_mw=generator_p_mw)
-        if flow.is_converged and flow.is_energized.any():
-            return flow
-    raise InvalidInputError("the model has no source, or its power flow does not converge even at 30% of its load")
+    """Which values the sensors determine does not depend on the operating point."""
+    buses, units, flow = grid.buses, grid.generators, solve_power_flow(grid)
+    scale, is_flat = np.ones(len(buses)), np.zeros(len(buses), np.bool_)
+    for point in OPERATING_POINTS:
+        if not (is_unsolved := _find_unsolved_buses(flow)).any():
+            break
+        scale[is_unsolved], is_flat[is_unsolved] = point
+        unit_scale, setpoint_pu = scale[units.bus_index], units.voltage_setpoint_pu
+        setpoint_pu = np.where(is_flat[units.bus_index] & ~np.isnan(setpoint_pu), 1.0, setpoint_pu)
+        scaled = replace(
+            units, p_mw=unit_scale * units.p_mw, q_mvar=unit_scale * units.q_mvar, voltage_setpoint_pu=setpoint_pu
+        )
+        flow = solve_power_flow(
+            replace(grid, buses=replace(buses, voltage_pu=buses.voltage_pu * ~is_flat), generators=scaled),
+            load_p_mw=scale * buses.load_p_mw,
+            load_q_mvar=scale * buses.load_q_mvar,
+        )
+    if (is_unsolved := _find_unsolved_buses(flow)).any():
+        raise InvalidInputError(
+            f"the power flow of the island of bus {buses.id[is_unsolved].min()} has no solution even at 1% of its load"
+        )
+    if not flow.is_energized.any():
+        raise InvalidInputError("the model has no source")
+    return flow
+
+
+def _find_unsolved_buses(flow: PowerFlow) -> BoolArray:
+    """An island of one node always converges, even to a placeholder setpoint."""
+    return np.asarray(flow.is_energized & ~(np.abs(flow.voltage_pu) > MIN_VOLTAGE_PU))
 
 
 def _create_readings(system: System, flow: PowerFlow) -> Readings:

@@ -11,6 +11,7 @@ import pandas as pd
 import pypowsybl
 import pytest
 
+from gridtwin.commissioning import check_files
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.export import export_state
 from gridtwin.model.export.point_list import encode_point_list
@@ -176,13 +177,23 @@ def add_measurements(archive_bytes, measurements):
         for name in source.namelist():
             text = source.read(name).decode()
             terminals = re.findall(r'<cim:Terminal rdf:ID="([^"]+)"(.*?)</cim:Terminal>', text, re.S)
-            for index, (equipment, number, quantity) in enumerate(measurements if "_EQ" in name else ()):
+            for index, (equipment, number, quantity, *details) in enumerate(measurements if "_EQ" in name else ()):
+                references = {
+                    f"unit{key}": f"#Unit{key}.{value}"
+                    for key, value in zip(("Multiplier", "Symbol"), details, strict=False)
+                }
+                if quantity == "TapPosition":
+                    changers = [re.search(f'<cim:{kind}\\w* rdf:ID="([^"]+)"', text)[1] for kind in details]
+                    references = {"PowerSystemResource": f"#{changers[0]}"} if changers else {}
+                fields = "".join(
+                    f'<cim:Measurement.{key} rdf:resource="{value}"/>' for key, value in references.items()
+                )
                 terminal = [key for key, body in terminals if f'"#_{equipment}"' in body][number]
                 kind = "Discrete" if quantity.endswith("Position") else "Analog"
                 element = f"""<cim:{kind} rdf:ID="_m{index}">
                     <cim:IdentifiedObject.name>={quantity}</cim:IdentifiedObject.name>
                     <cim:Measurement.measurementType>{quantity}</cim:Measurement.measurementType>
-                    <cim:Measurement.Terminal rdf:resource="#{terminal}"/></cim:{kind}>"""
+                    <cim:Measurement.Terminal rdf:resource="#{terminal}"/>{fields}</cim:{kind}>"""
                 text = text.replace("</rdf:RDF>", f"{element}</rdf:RDF>")
             target.writestr(f"my grid/{name}", text)
     return output.getvalue()
@@ -195,7 +206,7 @@ def test_cgmes_measurements_become_the_point_list(tmp_path):
         ("S1VL1_LD1_BREAKER", 0, "SwitchPosition"),
         ("LD1", 0, "ThreePhaseReactivePower"),
         ("S1VL2_BBS2", 0, "LineToLineVoltage"),
-        ("TWT", 0, "TapPosition"),
+        ("TWT", 0, "TapPosition", "PhaseTapChangerTabular"),
         ("LD1", 0, "Temperature"),
     ]
     (tmp_path / "GRID.ZIP").write_bytes(add_measurements(archive, measurements))
@@ -220,7 +231,8 @@ def test_cgmes_measurements_become_the_point_list(tmp_path):
     ("name", "content", "message"),
     [
         ("grid.dat", "0, 100.0, 33\nJan 2027\n", r"format is unknown; expected a MATPOWER case .* CGMES \(\.zip\)"),
-        ("grid.raw", "no model", "pypowsybl cannot read it"),
+        ("grid.raw", "no model", "line 1: case identification: IC='no'; expected a number"),
+        ("grid.xiidm", "<a/>", "pypowsybl cannot read it"),
         ("grid.zip", "no archive", "invalid ZIP archive"),
         ("grid.xml", '<rdf:RDF xmlns:rdf="http://www.w3.org/1999/02/22-rdf-syntax-ns#"/>', "expected a ZIP archive"),
         ("grid.xiidm", '<!DOCTYPE a [<!ENTITY b SYSTEM "missing.txt">]><a>&b;</a>', "external document type or entity"),
@@ -253,3 +265,80 @@ def test_a_tap_changer_with_negative_positions_has_the_ratio_of_each(tmp_path):
     taps = read_model(save_network(network, tmp_path, ".xiidm")).grid.taps
     assert (taps.position.tolist(), taps.position[taps.is_initial].tolist()) == (positions.tolist(), [-3])
     np.testing.assert_allclose(taps.ratio[8] / taps.ratio, 1 + positions / 100)
+
+
+def list_points(directory, measurements):
+    archive = pypowsybl.network.create_four_substations_node_breaker_network().save_to_binary_buffer("CGMES").getvalue()
+    (directory / "grid.zip").write_bytes(add_measurements(archive, measurements))
+    content = encode_point_list(read_model(directory / "grid.zip")).decode()
+    return {row["sensor_id"]: float(row["scale"]) for row in csv.DictReader(io.StringIO(content))}
+
+
+def test_cgmes_units_become_scales(tmp_path):
+    measurements = [
+        ("LINE_S3S4", 0, "ThreePhaseActivePower", "k", "W"),
+        ("LD1", 0, "ThreePhaseReactivePower", "none", "VAr"),
+        ("S1VL2_BBS2", 0, "LineToLineVoltage", "none", "V"),
+        ("S1VL2_BBS2", 0, "LineToLineVoltage", "k", "V"),
+        ("LINE_S3S4", 0, "LineCurrent", "k", "A"),
+        ("S1VL2_BBS2", 0, "Angle", "none", "rad"),
+        ("LINE_S3S4", 1, "ThreePhaseActivePower", "unknown", "W"),
+    ]
+    expected = {"m0": 1e-3, "m1": -1e-6, "m2": 1e-3, "m3": 1, "m4": 1e3, "m5": 180 / np.pi}
+    assert list_points(tmp_path, measurements) == pytest.approx(expected)
+
+
+def test_only_the_tabulated_tap_changer_has_a_sensor(tmp_path):
+    changers = [("RatioTapChanger",), ("PhaseTapChangerTabular",), ()]
+    assert [*list_points(tmp_path, [("TWT", 0, "TapPosition", *changer) for changer in changers])] == ["m1"]
+
+
+def test_the_lowest_limit_of_all_kinds_and_unselected_sets_applies(tmp_path):
+    network = create_double_busbar_ring(5)
+    limits = [("L0", "summer", "CURRENT", -1, 400), ("L0", "winter", "CURRENT", -1, 450)]
+    limits += [("L0", "winter", "CURRENT", 900, 600), ("L1", "DEFAULT", "ACTIVE_POWER", -1, 70)]
+    limits += [("L2", "DEFAULT", "CURRENT", -1, 1000), ("L2", "DEFAULT", "APPARENT_POWER", -1, 90)]
+    limits += [("L3", "DEFAULT", "CURRENT", -1, 450), ("L3", "summer", "CURRENT", -1, 400)]
+    limits += [("L4", "DEFAULT", "APPARENT_POWER", -1, 300), ("L4", "DEFAULT", "CURRENT", -1, 400)]
+    table = pd.DataFrame(limits, columns=["element_id", "group_name", "type", "acceptable_duration", "value"])
+    table = table.assign(name=table["acceptable_duration"].astype(str), side="ONE", value=table["value"] * 1.0)
+    network.create_operational_limits(table.set_index("element_id"))
+    network.update_lines(id=["L1", "L2", "L3", "L4"], selected_limits_group_1=["DEFAULT"] * 4)
+    branches, mva_per_a = read_model(save_network(network, tmp_path, ".xiidm")).grid.branches, 3**0.5 * 0.110
+    np.testing.assert_allclose(branches.rating_mva[:5], [400 * mva_per_a, 70, 90, 450 * mva_per_a, 400 * mva_per_a])
+    np.testing.assert_allclose(branches.rating_voltage_pu[:5], [1, np.nan, np.nan, 1, 1])
+    assert np.isnan(branches.emergency_rating_mva[0])
+
+
+def test_an_enabled_angle_droop_is_refused(tmp_path):
+    network = pypowsybl.network.create_four_substations_node_breaker_network()
+    network.create_extensions("hvdcAngleDroopActivePowerControl", id="HVDC1", droop=180.0, p0=0.0, enabled=True)
+    with pytest.raises(InvalidInputError, match="'HVDC1' has an enabled angle droop"):
+        read_model(save_network(network, tmp_path, ".xiidm"))
+
+
+def test_a_network_without_setpoints_gets_its_cause(tmp_path):
+    network = create_double_busbar_ring(5)
+    network.set_min_validation_level(pypowsybl.network.ValidationLevel.EQUIPMENT)
+    network.update_loads(id="V1-D", p0=np.nan)
+    with pytest.raises(InvalidInputError, match="validation level EQUIPMENT"):
+        read_model(save_network(network, tmp_path, ".xiidm"))
+
+
+def test_a_setpoint_applies_only_at_the_regulated_bus(tmp_path):
+    network = pypowsybl.network.create_four_substations_node_breaker_network()
+    network.update_static_var_compensators(id="SVC", regulated_element_id="LD1", target_v=225.0)
+    network.update_vsc_converter_stations(id="VSC1", regulated_element_id="LD1", target_v=225.0)
+    network.update_generators(id="GH1", regulated_element_id="LD2", target_v=410.0)
+    grid = read_model(save_network(network, tmp_path, ".xiidm")).grid
+    setpoints = dict(zip(grid.generators.source_id.tolist(), grid.generators.voltage_setpoint_pu, strict=True))
+    actual = [grid.compensators.voltage_setpoint_pu[0], setpoints[b"VSC1"], setpoints[b"GH1"]]
+    assert actual == pytest.approx([1, 1, 1.025], abs=1e-3)
+
+
+def test_a_sensor_may_have_the_id_of_an_unmonitored_switch(tmp_path):
+    path = save_network(create_double_busbar_ring(5), tmp_path, ".xiidm")
+    (tmp_path / "sensors.csv").write_text(
+        "sensor_id,gateway_id,kind,element_id,side,sigma\nV0-Q0,g,current_a,V0-Q0,from,1"
+    )
+    assert check_files(path, tmp_path / "sensors.csv").sensor_count == 1

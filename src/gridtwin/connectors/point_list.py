@@ -17,9 +17,10 @@ from gridtwin.model.importers.csv_table import CsvTable
 REQUIRED_COLUMNS = ("sensor_id", "gateway_id", "address")
 OPTIONAL_COLUMNS = ("device", "station", "scale", "offset", "invert")
 _ALIASES = {
-    "station": "common_address|ca|asdu|id_?code",
-    "scale": "factor|gain|multiplier",
-    "invert": "inversion|inverted|inverse|negated?",
+    "station": "common_address|ca|c?asdu(_?addr(ess)?)?|coa|id_?code",
+    "scale": "factor|gain|multiplier|scaling|slope",
+    "offset": "bias|intercept",
+    "invert": "inversion|inverted|inverse|negated?|reversed?|polarity",
     "site": "substation",  # It is ignored, and no misspelling of `station`.
 }
 _BOOLEANS = dict.fromkeys(("", "0", "no", "false"), 0) | dict.fromkeys(("1", "yes", "true"), 1)

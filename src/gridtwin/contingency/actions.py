@@ -11,6 +11,7 @@ from gridtwin.arrays import BoolArray
 from gridtwin.errors import InvalidInputError, NotFoundError
 from gridtwin.model.grid import Branches, BranchKind, Generators, get_end_buses, list_equipment_ends
 from gridtwin.model.system import System
+from gridtwin.model.tables import remove_padding
 from gridtwin.protocol.what_if import Action
 
 
@@ -109,7 +110,9 @@ def find_row(ids: NDArray[Any], element_id: int | str, element: str) -> int:
     """`element` names the kind in an error."""
     text = str(element_id)
     if ids.dtype.kind == "S":
-        rows = np.flatnonzero(ids == text.encode(errors="replace"))
+        rows = np.flatnonzero(ids == (key := text.encode(errors="replace")))
+        if len(rows) == 0 and key.strip():
+            rows = np.flatnonzero(remove_padding(ids) == remove_padding(np.array([key])))
     else:
         rows = np.flatnonzero(ids == int(text)) if text.removeprefix("-").isdecimal() else np.zeros(0, np.intp)
     if len(rows) == 0:

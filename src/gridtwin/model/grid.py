@@ -230,6 +230,11 @@ class ShuntSteps:
     """True for the one step of each shunt whose admittance is included in the shunt of `Buses`."""
     conductance_pu: FloatArray
     susceptance_pu: FloatArray
+    source_id: TextArray = field(default_factory=create_undeclared_texts)
+    """Only in a shunt's first row."""
+
+    def __post_init__(self) -> None:
+        expand_undeclared_column(self, "source_id", len(self))
 
     def __len__(self) -> int:
         return len(self.step)

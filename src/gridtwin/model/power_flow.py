@@ -14,7 +14,7 @@ from scipy.sparse.linalg import SuperLU, splu
 
 from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
 from gridtwin.model.graph import find_components, find_group_maxima
-from gridtwin.model.grid import Branches, BranchKind, Grid
+from gridtwin.model.grid import UNLIMITED_MW, Branches, BranchKind, Grid
 from gridtwin.model.tables import compute_group_starts, invert_permutation
 
 _TOLERANCE_PU = 1e-8
@@ -72,12 +72,14 @@ def solve_power_flow(
     is_generator_in_service: BoolArray | None = None,
     initial_voltage: ComplexArray | None = None,
     distribute_slack: bool = True,
+    prefer_external_grids: bool = False,
 ) -> PowerFlow:
     """Solve each island separately. An argument that is None takes the grid's column.
 
     An island is energized if it has a slack bus or a voltage-regulating generator in service. Its angle reference is
     its slack bus at the model's angle, or else its lowest bus ID at 0. With `distribute_slack`, its regulating
-    generators share the imbalance in proportion to `max_p_mw`; otherwise one bus takes all of it.
+    generators share the imbalance in proportion to `max_p_mw`; otherwise one bus takes all of it. With
+    `prefer_external_grids`, external grids hold their angles, and the generators of their islands keep their schedules.
     """
     buses, branches, generators = grid.buses, grid.branches, grid.generators
     bus_count, generator_bus = len(buses), generators.bus_index
@@ -101,23 +103,68 @@ def solve_power_flow(
     setpoint[bus_node[generator_bus[is_regulating]]] = generators.voltage_setpoint_pu[is_regulating]
     bus_island = network.node_island[bus_node]
     slack_node = bus_node[find_group_maxima(bus_island, np.where(buses.is_slack, np.inf, bus_capacity_mw))]
-    slack_weight = node_capacity_mw * (distribute_slack | np.isin(np.arange(node_count), slack_node))
+    unit_weight, bus_weight, is_external = capacity_mw, bus_capacity_mw, np.zeros(bus_count, np.bool_)
+    if prefer_external_grids:
+        unit_weight, bus_weight, is_external = _weigh_external_grids(grid, capacity_mw, bus_capacity_mw, bus_island)
+        slack_node = bus_node[
+            find_group_maxima(bus_island, np.where(buses.is_slack & (bus_weight > 0), np.inf, bus_weight))
+        ]
+    node_weight = np.bincount(bus_node, bus_weight, node_count).astype(np.float64)
+    slack_weight = node_weight * (distribute_slack | np.isin(np.arange(node_count), slack_node))
 
     start = np.empty(node_count, np.complex128)
     stored = buses.voltage_pu * np.exp(1j * np.deg2rad(buses.angle_deg))
     start[bus_node] = np.nan_to_num(_get_default(initial_voltage, stored))
     power = sum_by_index(bus_node, scheduled_mva, node_count) / grid.base_mva
     node_voltage = _solve_islands(branches, network, power, setpoint, slack_node, slack_weight, start)
+    if is_external.any():
+        held_rad = np.full(node_count, np.nan)
+        held_rad[bus_node[is_external]] = np.deg2rad(buses.angle_deg[is_external])
+        _hold_angles(network, power, setpoint, held_rad, node_voltage)
     voltage = _rotate_to_references(grid, node_voltage[bus_node], bus_island)
     node_voltage[bus_node] = voltage
 
     is_energized = voltage != 0
     balancing_mva = (node_voltage * np.conj(network.admittance @ node_voltage) - power) * grid.base_mva
-    balancing_per_mw = (balancing_mva / np.where(node_capacity_mw > 0, node_capacity_mw, np.inf))[bus_node]
-    injection_mva = (scheduled_mva + balancing_per_mw * bus_capacity_mw) * is_energized
-    generation_mw = (generation_mw + balancing_per_mw.real[generator_bus] * capacity_mw) * is_energized[generator_bus]
+    p_share = (balancing_mva / np.where(node_weight > 0, node_weight, np.inf)).real[bus_node]
+    q_share = (balancing_mva / np.where(node_capacity_mw > 0, node_capacity_mw, np.inf)).imag[bus_node]
+    injection_mva = (scheduled_mva + (p_share * bus_weight + 1j * q_share * bus_capacity_mw)) * is_energized
+    generation_mw = (generation_mw + p_share[generator_bus] * unit_weight) * is_energized[generator_bus]
     from_power_mva, to_power_mva = _compute_flows(grid, network, voltage, injection_mva)
     return PowerFlow(voltage, injection_mva, from_power_mva, to_power_mva, generation_mw, bus_island, is_energized)
+
+
+def _weigh_external_grids(
+    grid: Grid, unit_weight: FloatArray, bus_weight: FloatArray, bus_island: IndexArray
+) -> tuple[FloatArray, FloatArray, BoolArray]:
+    """Return the slack weights of generators and buses, and the buses of external grids.
+
+    In an island with an external grid, the others have the weight 0. A slack bus without a regulating unit is one too.
+    """
+    generators, bus = grid.generators, grid.generators.bus_index
+    is_external = (generators.max_p_mw >= UNLIMITED_MW) & grid.buses.is_slack[bus] & (unit_weight > 0)
+    external_weight = np.bincount(bus, unit_weight * is_external, len(bus_weight)).astype(np.float64)
+    is_implicit = grid.buses.is_slack.copy()
+    is_implicit[bus[~np.isnan(generators.voltage_setpoint_pu)]] = False
+    external_weight[is_implicit] = bus_weight[is_implicit]
+    has_external = np.bincount(bus_island, external_weight)[bus_island] > 0
+    unit_weight = unit_weight * (is_external | ~has_external[bus])
+    return unit_weight, np.where(has_external, external_weight, bus_weight), external_weight > 0
+
+
+def _hold_angles(
+    network: _Network, power: ComplexArray, setpoint: FloatArray, held_rad: FloatArray, voltage: ComplexArray
+) -> None:
+    """Update `voltage` in each solved island with several nodes that have a `held_rad`."""
+    is_held = ~np.isnan(held_rad)
+    for island in np.flatnonzero(np.bincount(network.node_island, is_held & ~np.isnan(voltage)) > 1):
+        nodes = slice(*network.island_start[island : island + 2])
+        held, angle_rad = np.flatnonzero(is_held[nodes]), held_rad[nodes]
+        start = voltage[nodes] * np.exp(1j * (angle_rad[held[0]] - np.angle(voltage[nodes][held[0]])))
+        start[held] = np.abs(start[held]) * np.exp(1j * angle_rad[held])
+        problem = (network.admittance[nodes, nodes], power[nodes], setpoint[nodes], is_held[nodes].astype(np.float64))
+        solution = start if len(held) == len(start) else _run_newton(*problem, int(held[0]), start, True, is_held=True)
+        voltage[nodes] = np.nan if solution is None else solution
 
 
 def solve_linear_flows(
@@ -254,12 +301,15 @@ def _run_newton(
     reference: int,
     start: ComplexArray,
     is_cold: bool,
+    is_held: bool = False,
 ) -> ComplexArray | None:
+    """With `is_held`, the nodes with a `slack_share` keep their voltages of `start` instead of sharing the slack."""
     is_slack, is_regulated = slack_share > 0, ~np.isnan(setpoint)
     others = np.flatnonzero(is_slack)
     slack = np.concatenate([[reference], others[others != reference]]).astype(np.int32)
     pv, pq = np.flatnonzero(is_regulated & ~is_slack).astype(np.int32), np.flatnonzero(~is_regulated).astype(np.int32)
-    solver = lightsim.NR_KLU()
+    solver = lightsim.NRSing_KLU() if is_held else lightsim.NR_KLU()
+    slack = slack[:1] if is_held else slack
     if is_cold:
         solver.set_scaling_policy(lightsim.ScalingPolicyType.MaxVoltageChange)
     iteration_limit = _COLD_ITERATION_LIMIT if is_cold else _WARM_ITERATION_LIMIT

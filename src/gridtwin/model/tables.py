@@ -69,6 +69,14 @@ def join_text(*parts: bytes | NDArray[Any]) -> TextArray:
     return result.astype(f"S{np.strings.str_len(result).max(initial=1)}")
 
 
+def remove_padding(texts: TextArray) -> TextArray:
+    """Remove the blanks with which RAW files pad IDs and names: at both ends, and before a winding's number."""
+    texts = np.strings.strip(texts)
+    while (np.strings.find(texts, b" /") >= 0).any():
+        texts = np.strings.replace(texts, b" /", b"/")
+    return texts
+
+
 def find_rows(keys: NDArray[Any], queries: NDArray[Any]) -> tuple[IndexArray, BoolArray]:
     """Return, for each query, its row in the unique `keys` (arbitrary if absent) and whether it is present."""
     if len(keys) == 0:

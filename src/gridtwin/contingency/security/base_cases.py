@@ -139,13 +139,17 @@ def create_model_state(grid: Grid) -> tuple[System, State]:
     texts, rows, codes = np.zeros(0, "S1"), np.zeros(0, np.int32), np.zeros(0, np.uint8)
     sensors = Sensors(texts, rows, codes, rows, codes, np.zeros(0), np.zeros(0, np.bool_), texts)
     system = assemble_system(grid, sensors, np.zeros(len(grid.buses), np.int32), np.zeros((0, 2), np.int32))
-    grid, flow = system.grid, solve_power_flow(system.grid)
+    grid, flow = system.grid, solve_power_flow(system.grid, prefer_external_grids=True)
     for _ in range(LOAD_ITERATION_COUNT * has_voltage_response(grid)):
         magnitude_pu = np.where(flow.is_energized, np.abs(flow.voltage_pu), np.nan)
         load_mva = LoadComposition(grid, magnitude_pu).scheduled_mva
         load_mva += PassiveCompensators(grid).compute_withdrawals(magnitude_pu)
         flow = solve_power_flow(
-            grid, load_p_mw=load_mva.real, load_q_mvar=load_mva.imag, initial_voltage=flow.voltage_pu
+            grid,
+            load_p_mw=load_mva.real,
+            load_q_mvar=load_mva.imag,
+            initial_voltage=flow.voltage_pu,
+            prefer_external_grids=True,
         )
     if not (np.abs(flow.voltage_pu) > 0).any():
         raise InvalidInputError("the model has no source, or its power flow does not converge")

@@ -21,7 +21,7 @@ def encode_point_list(model: Model) -> bytes:
     tables = (
         grid.buses.source_id,
         grid.branches.source_id,
-        np.zeros(len(grid.shunt_steps), "S1"),
+        grid.shunt_steps.source_id,
         grid.generators.source_id,
     )
     source_ids = [text.decode() for text in take_by_type(tables, element_type, sensors.element_index).tolist()]
@@ -44,7 +44,7 @@ def encode_point_list(model: Model) -> bytes:
             sensors.gateway_index
         ],
         "name": [f"'{name}" if name.startswith(_FORMULA_STARTS) else name for name in names],
-        "scale": np.ones(count, np.int8) if model.is_sensor_reversed is None else 1 - 2 * model.is_sensor_reversed,
+        "scale": [1] * count if model.sensor_scales is None else [f"{item:.12g}" for item in model.sensor_scales],
     }
     output = io.StringIO()
     writer = csv.writer(output, lineterminator="\n")

@@ -63,7 +63,8 @@ class CsvTable:
             if names.count(name) > 1:
                 raise InvalidInputError(f"the header has column {name} more than once")
         for name, other in itertools.product(optional, self.ignored_names):
-            if name not in names and _is_similar(other, name):
+            has_alias = name in aliases and re.search(rf"(^|[\W_])({aliases[name]})($|[\W_])", other)
+            if name not in names and (has_alias or _is_similar(other, name)):
                 raise InvalidInputError(f"column {format_value(other)} is unknown; rename it to {name} or remove it")
         body, self.commented_row_count = remove_comments(text[header_end:], self._delimiter, len(required))
         columns, long_rows = read_columns(body, self._delimiter, len(names), self._header_row_number + 1)

@@ -47,8 +47,8 @@ class Model:
     switch_ids: tuple[int, ...] = ()
     """The branches that are switches, also if they have an impedance."""
     sensor_names: TextArray | None = None
-    is_sensor_reversed: BoolArray | None = None
-    """Where the file counts a sensor's power in the other direction, so that its gateway must negate the readings."""
+    sensor_scales: FloatArray | None = None
+    """The factor by which a gateway converts readings from the file's unit and direction."""
 
 
 @dataclass(frozen=True)

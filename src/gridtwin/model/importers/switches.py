@@ -40,8 +40,9 @@ def add_manual_points(grid: Grid, sensors: Sensors) -> Sensors:
     nearest = nearest[substation[branches.from_bus_index[rows]]]
     rows, count = rows[nearest >= 0], int((nearest >= 0).sum())
     source_id = branches.source_id[rows]
+    is_unusable = (source_id == b"") | np.isin(source_id, sensors.id)
     points = Sensors(
-        id=join_text(np.where(source_id == b"", join_text(b"switch-", branches.id[rows]), source_id)),
+        id=join_text(np.where(is_unusable, join_text(b"switch-", branches.id[rows]), source_id)),
         gateway_index=gateway[nearest[nearest >= 0]],
         kind=np.full(count, SensorKind.BREAKER, np.uint8),
         element_index=rows.astype(np.int32),

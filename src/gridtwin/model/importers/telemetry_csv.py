@@ -1,5 +1,6 @@
 """Readers of the sensor and reading CSV files (docs/models.md)."""
 
+import itertools
 import re
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -26,7 +27,7 @@ from gridtwin.model.sensors import (
     Sensors,
     Side,
 )
-from gridtwin.model.tables import find_rows, select_rows
+from gridtwin.model.tables import find_rows, remove_padding, select_rows
 from gridtwin.model.validation import MAX_MAGNITUDE, InvalidRowsError, validate_sensors
 
 SENSOR_COLUMNS = ("sensor_id", "gateway_id", "kind", "element_id", "side", "sigma")
@@ -107,15 +108,16 @@ def _find_elements(table: CsvTable, grid: Grid, element_types: ByteArray) -> tup
     for element_type, ids, texts in (
         (ElementType.BUS, buses.id, (buses.source_id, buses.name)),
         (ElementType.BRANCH, branches.id, (branches.source_id, branches.name)),
-        (ElementType.SHUNT, grid.shunt_steps.shunt_id, ()),
+        (ElementType.SHUNT, grid.shunt_steps.shunt_id, (grid.shunt_steps.source_id,)),
         (ElementType.GENERATOR, generators.id, (generators.source_id,)),
     ):
         is_selected = element_types == element_type
         if len(rows := np.flatnonzero(is_selected & ~np.isnan(element_id))):
             element_index[rows], is_found[rows] = find_rows(ids.astype(np.float64), element_id[rows])
-        for index, column in enumerate(texts):
+        for index, is_padded in itertools.product(range(len(texts)), (True, False)):
             # A number that is no ID may be a row number of another model, so it is never taken for a name.
             if (is_open := is_selected & ~is_found & (np.isnan(element_id) | (index == 0))).any():
+                column = texts[index] if is_padded else remove_padding(texts[index])
                 keys, first, counts = np.unique(column, return_index=True, return_counts=True)
                 is_unique = (counts == 1) & (keys != b"")
                 rows = np.append(first[is_unique], -1)[table.find_rows("element_id", keys[is_unique])]
@@ -136,8 +138,8 @@ def _convert_sensors(table: CsvTable, grid: Grid) -> Sensors:
     )
     table.require(has_side | has_no_side, "side", "no value for a sensor of this kind")
     for element_type in ElementType:
-        expected = f"the ID of a {element_type.name.lower()} in the model"
-        expected += "" if element_type == ElementType.SHUNT else ", or its source ID or unique name"
+        expected = f"the ID of a {element_type.name.lower()} in the model, or its source ID"
+        expected += "" if element_type == ElementType.SHUNT else " or unique name"
         table.require(is_found | (ELEMENT_TYPES[kind] != element_type), "element_id", expected)
     sigma = np.select([is_breaker, IS_DISCRETE[kind]], [np.nan, SETTING_SIGMA], table.get_numbers("sigma"))
     table.require(is_breaker | (sigma > 0), "sigma", "a positive number")

@@ -1,5 +1,7 @@
 """The child process: `python -m gridtwin.model.powsybl_tables.extraction MODEL TABLES.npz`."""
 
+import io
+import logging
 import os
 import sys
 import zipfile
@@ -13,12 +15,16 @@ from gridtwin.errors import InvalidInputError
 from gridtwin.model.files import decode_text, read_file
 from gridtwin.model.powsybl_tables import xml_content
 from gridtwin.model.powsybl_tables.process import REFUSAL_STATUS, Table, Tables, save_tables
+from gridtwin.model.powsybl_tables.raw_case import RawCase
+from gridtwin.model.powsybl_tables.raw_corrections import correct_tables
+from gridtwin.model.powsybl_tables.raw_records import parse_raw, parse_rawx
 from gridtwin.model.tables import encode_text
 
 _TERMINAL = "voltage_level{0}_id node{0} bus_breaker_bus{0}_id connected{0}"
 _WINDING = "rho{0} alpha{0} r{0}_at_current_tap x{0}_at_current_tap g{0}_at_current_tap b{0}_at_current_tap"
 _INJECTION = f"name {_TERMINAL.format('')}"
 _BRANCH = f"name {_TERMINAL.format(1)} {_TERMINAL.format(2)}"
+_REGULATION = "bus_id target_v regulated_element_id regulated_bus_id"
 _COLUMNS = {
     "substations": "name",
     "voltage_levels": "name substation_id nominal_v low_voltage_limit high_voltage_limit topology_kind",
@@ -30,12 +36,12 @@ _COLUMNS = {
     "boundary_lines": f"{_INJECTION} r x g b p0 q0 tie_line_id",
     "boundary_lines_generation": "min_p max_p target_p target_q target_v voltage_regulator_on",
     "loads": f"{_INJECTION} p0 q0",
-    "generators": f"{_INJECTION} bus_id target_p target_q min_p max_p min_q_at_target_p max_q_at_target_p "
-    "target_v voltage_regulator_on regulated_element_id",
+    "generators": f"{_INJECTION} {_REGULATION} target_p target_q min_p max_p min_q_at_target_p max_q_at_target_p "
+    "voltage_regulator_on",
     "batteries": f"{_INJECTION} target_p target_q min_p max_p",
-    "static_var_compensators": f"{_INJECTION} b_min b_max target_v target_q regulating regulation_mode",
+    "static_var_compensators": f"{_INJECTION} {_REGULATION} b_min b_max target_q regulating regulation_mode",
     "lcc_converter_stations": f"{_INJECTION} power_factor loss_factor",
-    "vsc_converter_stations": f"{_INJECTION} loss_factor target_v target_q voltage_regulator_on "
+    "vsc_converter_stations": f"{_INJECTION} {_REGULATION} loss_factor target_q voltage_regulator_on "
     "min_q_at_target_p max_q_at_target_p",
     "hvdc_lines": "converters_mode target_p converter_station1_id converter_station2_id",
     "shunt_compensators": f"{_INJECTION} g b section_count",
@@ -46,10 +52,8 @@ _COLUMNS = {
     "phase_tap_changers": "side tap",
     "phase_tap_changer_steps": "side rho alpha r x g b",
     "reactive_capability_curve_points": "p min_q max_q",
-    "operational_limits": "value",
     "buses": "v_mag v_angle",
 }
-_UNSUPPORTED_TABLES = ("dc_nodes",)
 
 
 def _convert_frame(frame: Any) -> Table:
@@ -70,9 +74,6 @@ def _copy_input(path: Path, directory: Path, measurements: xml_content.Measureme
                 raise InvalidInputError("the ZIP archive has no XML file; expected the files of a CGMES model")
         return copy, None
     content = read_file(path)
-    if suffix in (".raw", ".rawx"):
-        (copy := directory / f"model{suffix}").write_text(decode_text(content), "utf-8")
-        return copy, None
     xml_content.refuse_external_entities(content)
     if b"rdf-syntax-ns" in content[:4096]:
         raise InvalidInputError("this is one CGMES file; expected a ZIP archive with all of the model's files")
@@ -80,20 +81,57 @@ def _copy_input(path: Path, directory: Path, measurements: xml_content.Measureme
     return copy, content
 
 
+def _refuse_unsupported_network(network: Any) -> None:
+    if network.get_validation_level().name == "EQUIPMENT":
+        raise InvalidInputError(
+            "the network has the validation level EQUIPMENT; expected STEADY_STATE_HYPOTHESIS, with the "
+            "setpoints and tap positions (in CGMES, the SSH profile)"
+        )
+    if len(frame := network.get_dc_nodes()):
+        raise InvalidInputError(f"DC node {frame.index[0]!r} is part of a detailed DC model, which is unsupported")
+    frame = network.get_extensions("hvdcAngleDroopActivePowerControl")
+    if len(frame := frame[frame["enabled"] & (frame["droop"] != 0)]):
+        raise InvalidInputError(
+            f"DC line {frame.index[0]!r} has an enabled angle droop (AC emulation), which is unsupported; "
+            "disable it to study the line at a constant power"
+        )
+
+
+def _read_limits(network: Any) -> Table:
+    """Return the selected limit sets of each terminal, or all of its sets if none is selected."""
+    frame = network.get_operational_limits(attributes=["value", "selected"], show_inactive_sets=True).reset_index()
+    has_selection = frame.groupby(["element_id", "side"])["selected"].transform("any").astype(bool)
+    return _convert_frame(frame[frame["selected"] | ~has_selection])
+
+
 def extract_tables(path: Path, directory: Path) -> Tables:
+    measurements = xml_content.MeasurementReader()
+    if parse_records := {".raw": parse_raw, ".rawx": parse_rawx}.get(path.suffix.lower()):
+        case = RawCase(parse_records(decode_text(read_file(path))))
+        (copy := directory / "model.rawx").write_text(case.encode_rawx(), "utf-8")
+        tables = _load_tables(path, copy, None, measurements)
+        correct_tables(case, tables)
+        tables["notes"] = {"text": encode_text(case.notes)}
+    else:
+        tables = _load_tables(path, *_copy_input(path, directory, measurements), measurements)
+    return {name: table | {"row": np.arange(len(next(iter(table.values()))))} for name, table in tables.items()}
+
+
+def _load_tables(path: Path, copy: Path, xiidm: bytes | None, measurements: xml_content.MeasurementReader) -> Tables:
     import pypowsybl
 
-    measurements = xml_content.MeasurementReader()
-    copy, xiidm = _copy_input(path, directory, measurements)
     details = None if xiidm is None else ThreadPoolExecutor(1).submit(xml_content.read_node_details, xiidm)
+    log, logger = io.StringIO(), logging.getLogger("powsybl")
+    if copy.suffix == ".rawx":  # Only the log names an invalid record.
+        logger.addHandler(logging.StreamHandler(log))
+        logger.setLevel(logging.WARNING)
     try:
         network = pypowsybl.network.load(copy)
     except pypowsybl.PyPowsyblError as error:
-        message = " ".join(str(error).replace(str(copy), path.name).split())
+        causes = log.getvalue().partition("Validation errors ...\n")[2].splitlines()[:1]
+        message = " ".join(": ".join([str(error), *causes]).replace(str(copy), path.name).split())
         raise InvalidInputError(f"pypowsybl cannot read it: {message}") from error
-    for name in _UNSUPPORTED_TABLES:
-        if len(frame := getattr(network, f"get_{name}")()):
-            raise InvalidInputError(f"DC node {frame.index[0]!r} is part of a detailed DC model, which is unsupported")
+    _refuse_unsupported_network(network)
     kinds = set(network.get_voltage_levels(attributes=["topology_kind"])["topology_kind"])
     # These columns make pypowsybl compute its own views of the topology.
     omitted = () if "BUS_BREAKER" in kinds else ("bus_breaker", "connected")
@@ -114,13 +152,15 @@ def extract_tables(path: Path, directory: Path) -> Tables:
         tables["internal_connections"], tables["node_injections"] = xml_content.read_node_details(xiidm)
     else:
         tables["internal_connections"], tables["node_injections"] = details.result()
+    tables["operational_limits"] = _read_limits(network)
     tables["slacks"] = _convert_frame(network.get_extensions("slackTerminal"))
     tables["positions"] = _convert_frame(network.get_extensions("substationPosition"))
     tables["measurements"] = measurements.create_table()
     if len(tables["measurements"]["id"]):
         aliases = network.get_aliases()
         tables["terminals"] = _convert_frame(aliases[aliases["alias_type"].str.fullmatch(r"CGMES\.Terminal\d?")])
-    return {name: table | {"row": np.arange(len(next(iter(table.values()))))} for name, table in tables.items()}
+        tables["tap_changers"] = _convert_frame(aliases[aliases["alias_type"].str.contains("TapChanger")])
+    return tables
 
 
 if __name__ == "__main__":

@@ -19,6 +19,7 @@ MEASUREMENT_FIELDS = {
     "Measurement.Terminal": "terminal",
     "Measurement.PowerSystemResource": "resource",
     "Measurement.unitMultiplier": "multiplier",
+    "Measurement.unitSymbol": "unit",
     "Analog.positiveFlowIn": "is_flow_in",
 }
 _EXTERNAL_ENTITY = re.compile(rb"<!(DOCTYPE|ENTITY)[^>\[]*\b(SYSTEM|PUBLIC)\b")

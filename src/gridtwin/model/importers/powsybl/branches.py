@@ -6,7 +6,7 @@ import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, ComplexArray, FloatArray, IndexArray, TextArray
 from gridtwin.model.grid import BranchKind, SwitchKind
-from gridtwin.model.importers.builder import GridBuilder
+from gridtwin.model.importers.builder import GridBuilder, avoid_zero_impedance
 from gridtwin.model.importers.powsybl.identifiers import derive_ids
 from gridtwin.model.importers.powsybl.nodes import Nodes, get_names
 from gridtwin.model.powsybl_tables.process import Table, Tables
@@ -38,7 +38,10 @@ class BranchConverter:
         self.source_id: TextArray = np.concatenate(parts)
         self._ids = iter(np.split(derive_ids(self.source_id), np.cumsum([*map(len, parts[:-1])])))
         self.switch_kind: ByteArray = np.zeros(len(self.source_id), np.uint8)
+        self.end_switch_kind: ByteArray = np.zeros(len(self.source_id), np.uint8)
+        """Of the lines that stand for a RAW file's system switching devices."""
         for kind in SwitchKind:
+            self.end_switch_kind[np.flatnonzero(tables["lines"].get("kind", b"") == kind.name.encode())] = kind
             self.switch_kind[len(self.source_id) - len(parts[-1]) :][
                 tables["switches"]["kind"] == kind.name.encode()
             ] = kind
@@ -61,31 +64,41 @@ class BranchConverter:
         builder.add_branches(BranchKind.COUPLER, next(self._ids), get_names(table), ends, is_closed)
 
     def _find_limits(self, ids: TextArray, side: bytes, kind: bytes) -> FloatArray:
-        """Return each element's permanent limit and its temporary one that may last longest, or NaN, as two rows."""
-        table, limits = self._tables["operational_limits"], np.full((2, len(ids) + 1), np.nan)
+        """Return each element's permanent limit and its limit after a contingency, or NaN, as two rows.
+
+        In one set, the latter is the temporary limit that may last longest. Of several sets, the lowest applies.
+        """
+        table, limits = self._tables["operational_limits"], np.full((len(ids) + 1, 2), np.nan)
         is_selected = (table["type"] == kind) & (table["value"] > 0) & (table["value"] < 1e12)
         is_selected &= np.isin(table["side"], (side, b"NONE" if side == b"ONE" else side))
         rows, is_found = find_rows(ids, table["element_id"][is_selected])
-        is_temporary = table["acceptable_duration"][is_selected] != -1
-        np.fmin.at(limits, (is_temporary.astype(np.intp), np.where(is_found, rows, -1)), table["value"][is_selected])
-        limits[1] = np.fmax(limits[0], limits[1])
-        return limits[:, :-1]
+        names, name_index = np.unique(table["group_name"][is_selected], return_inverse=True)
+        keys = np.where(is_found, rows, len(ids)).astype(np.int64) * len(names) + name_index
+        sets, set_index = np.unique(keys, return_inverse=True)
+        is_temporary, set_limits = table["acceptable_duration"][is_selected] != -1, np.full((2, len(sets)), np.nan)
+        np.fmin.at(set_limits, (is_temporary.astype(np.intp), set_index), table["value"][is_selected])
+        permanent = np.where(np.isnan(set_limits[0]), set_limits[1], set_limits[0])
+        np.fmin.at(limits, sets // max(len(names), 1), np.column_stack([permanent, np.fmax(*set_limits)]))
+        return limits[:-1].T
 
     def _find_ratings(
         self, ids: TextArray, sides: Sequence[bytes], ends: Sequence[IndexArray]
     ) -> tuple[FloatArray, FloatArray]:
-        """Return the permanent and temporary ratings, and `rating_voltage_pu` of both ends. Currents prevail."""
+        """Return the permanent and temporary ratings, and `rating_voltage_pu` of both ends.
+
+        The lowest limit at nominal voltage applies. A limit of the active power counts for the apparent power.
+        """
         current_mva = np.array(
             [
                 3**0.5 * self._nodes.base_kv[bus] * self._find_limits(ids, side, b"CURRENT") / 1e3
                 for side, bus in zip(sides, ends, strict=True)
             ]
         )
-        ratings_mva = np.fmin(*current_mva)
-        is_power = np.isnan(ratings_mva[0])
-        voltage_pu = np.where(is_power, np.nan, np.nan_to_num(ratings_mva[0] / current_mva[:, 0]))
-        apparent_mva = np.fmin(*(self._find_limits(ids, side, b"APPARENT_POWER") for side in sides))
-        return np.where(is_power, apparent_mva, ratings_mva), voltage_pu
+        kinds = (b"APPARENT_POWER", b"ACTIVE_POWER")
+        power_mva = np.fmin.reduce([self._find_limits(ids, side, kind) for side in sides for kind in kinds])
+        ratings_mva = np.fmin(np.fmin(*current_mva), power_mva)
+        is_current = np.fmin(*current_mva)[0] == ratings_mva[0]
+        return ratings_mva, np.where(is_current, np.nan_to_num(ratings_mva[0] / current_mva[:, 0]), np.nan)
 
     def _add_lines(
         self,
@@ -129,6 +142,7 @@ class BranchConverter:
             owners.append(owner[rows])
             parts.append(
                 {name: steps.get(name, 0 * steps["rho"])[rows] for name in ("position", "rho", "alpha", *"rxgb")}
+                | {"impedance_factor": steps.get("impedance_factor", np.ones(len(owner)))[rows]}
             )
         return (
             initial,
@@ -151,7 +165,9 @@ class BranchConverter:
         def add_rows(rows: IndexArray, _: FloatArray) -> None:
             values = {key: table[f"{key}{number}_at_current_tap"][rows] for key in "rxgb"}
             rho, alpha = table[f"rho{number}"][rows], table[f"alpha{number}"][rows]
+            factor = table.get(f"impedance_factor{number}", np.ones(len(initial)))[rows]
             if rows is owner:
+                factor = steps["impedance_factor"]
                 values = {
                     key: item * (100 + steps[key]) / (100 + steps[key][present[rows]]) for key, item in values.items()
                 }
@@ -160,7 +176,10 @@ class BranchConverter:
                     alpha + steps["alpha"] - steps["alpha"][present[rows]],
                 )
             from_kv, to_kv = (nodes.base_kv[bus[rows]] for bus in ends)
-            impedance = (values["r"] + 1j * values["x"]) / to_kv**2
+            impedance = (values["r"] + 1j * values["x"]) * factor / to_kv**2
+            if number:
+                windings = [np.hypot(*(table[f"{key}{n}_at_current_tap"][rows] for key in "rx")) for n in "123"]
+                impedance = avoid_zero_impedance(impedance, [winding / to_kv**2 for winding in windings])
             builder.add_branches(
                 BranchKind.TRANSFORMER,
                 branch_ids[rows],

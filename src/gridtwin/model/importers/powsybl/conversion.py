@@ -37,6 +37,8 @@ def convert_tables(tables: Tables) -> Model:
     is_busbar = np.pad(nodes.is_busbar, (0, len(buses) - len(nodes.is_busbar)))
     for column, name, unlimited_pu in ((buses.min_voltage_pu, "low", 0.0), (buses.max_voltage_pu, "high", np.inf)):
         limit_pu = nodes.levels[f"{name}_voltage_limit"][nodes.level] / nodes.base_kv
+        bus_limit_pu = nodes.get_configured_column(f"{name}_voltage_pu")
+        limit_pu = np.where(bus_limit_pu > 0, bus_limit_pu, limit_pu)
         column[:] = np.where(is_busbar, np.where(limit_pu > 0, limit_pu, column), unlimited_pu)
     converter.add_branches(builder)
     generator_ids = add_injections(builder, tables, nodes, converter.boundary_buses)
@@ -44,10 +46,19 @@ def convert_tables(tables: Tables) -> Model:
     grid = replace(
         grid,
         buses=replace(grid.buses, source_id=nodes.source_id),
-        branches=replace(grid.branches, source_id=converter.source_id, switch_kind=converter.switch_kind),
+        branches=replace(
+            grid.branches,
+            source_id=converter.source_id,
+            switch_kind=converter.switch_kind,
+            from_switch_kind=converter.end_switch_kind,
+            to_switch_kind=converter.end_switch_kind,
+        ),
         generators=replace(grid.generators, id=derive_ids(generator_ids), source_id=generator_ids),
     )
-    return convert_measurements(_add_capability_curves(_assign_substations(grid, tables, nodes), tables), tables, nodes)
+    grid = _add_capability_curves(_assign_substations(grid, tables, nodes), tables)
+    notes = tuple(text.decode() for text in tables.get("notes", {}).get("text", ()))
+    switch_ids = tuple(grid.branches.id[converter.end_switch_kind > 0].tolist())
+    return replace(convert_measurements(grid, tables, nodes), grid_notes=notes, switch_ids=switch_ids)
 
 
 def _assign_substations(grid: Grid, tables: Tables, nodes: Nodes) -> Grid:

@@ -28,13 +28,15 @@ def _get_setpoints(table: Table, base_kv: FloatArray) -> FloatArray:
 def add_injections(builder: GridBuilder, tables: Tables, nodes: Nodes, boundary_buses: IndexArray) -> TextArray:
     """Return the source ID of each generator."""
     for name in ("loads", "node_injections"):
-        builder.add_loads(nodes.get_buses(name), nodes.is_connected(name), _get_power(tables[name], "p0", "q0"))
+        power = _get_power(tables[name], "p0", "q0")
+        fractions = tables[name].get("voltage_exponent", np.zeros(len(power))) == np.array([[1], [1], [2], [2]])
+        builder.add_loads(nodes.get_buses(name), nodes.is_connected(name), power, fractions)
     power = nodes.get_configured_column("fictitious_p0") + 1j * nodes.get_configured_column("fictitious_q0")
     builder.add_loads(np.arange(len(power), dtype=np.int32), power != 0, power)
     lines = tables["boundary_lines"]
     builder.add_loads(boundary_buses, lines["tie_line_id"] == b"", _get_power(lines, "p0", "q0"))
     builder.buses.is_boundary[boundary_buses[lines["tie_line_id"] == b""]] = True
-    _add_compensators(builder, tables["static_var_compensators"], nodes)
+    _add_compensators(builder, tables, nodes)
     _add_shunts(builder, tables, nodes)
 
     def add_units(table: Table, bus: IndexArray, is_connected: BoolArray, setpoint_pu: FloatArray) -> TextArray:
@@ -48,7 +50,7 @@ def add_injections(builder: GridBuilder, tables: Tables, nodes: Nodes, boundary_
         return table["id"]
 
     table, bus = tables["generators"], nodes.get_buses("generators")
-    ids = [add_units(table, bus, nodes.is_connected("generators"), _find_local_setpoints(tables, nodes))]
+    ids = [add_units(table, bus, nodes.is_connected("generators"), _find_local_setpoints(tables, nodes, "generators"))]
     table, bus = tables["batteries"], nodes.get_buses("batteries")
     ids.append(add_units(table, bus, nodes.is_connected("batteries"), np.full(len(bus), np.nan)))
     table = tables["boundary_lines_generation"]
@@ -62,17 +64,19 @@ def add_injections(builder: GridBuilder, tables: Tables, nodes: Nodes, boundary_
     return np.concatenate(ids)
 
 
-def _find_stored_voltages(tables: Tables, column: str) -> FloatArray:
-    """Return a column of the bus of each generator, or NaN."""
-    rows, is_found = find_rows(tables["buses"]["id"], tables["generators"]["bus_id"])
+def _find_stored_voltages(tables: Tables, name: str, column: str) -> FloatArray:
+    """Return a column of the bus of each row of table `name`, or NaN."""
+    rows, is_found = find_rows(tables["buses"]["id"], tables[name]["bus_id"])
     return np.append(tables["buses"][column], np.nan)[np.where(is_found, rows, -1)]
 
 
-def _find_local_setpoints(tables: Tables, nodes: Nodes) -> FloatArray:
-    """A unit that regulates another voltage level holds its own stored voltage instead, or else 1 per unit."""
-    table, base_kv = tables["generators"], nodes.base_kv[nodes.get_buses("generators")]
-    setpoint_pu, stored_pu = _get_setpoints(table, base_kv), _find_stored_voltages(tables, "v_mag") / base_kv
-    is_remote = ~np.isin(table["regulated_element_id"], (b"",)) & (table["regulated_element_id"] != table["id"])
+def _find_local_setpoints(tables: Tables, nodes: Nodes, name: str) -> FloatArray:
+    """A device that regulates another bus holds its own stored voltage instead, or else a setpoint near 1 per unit."""
+    table, base_kv = tables[name], nodes.base_kv[nodes.get_buses(name)]
+    setpoint_pu = np.where(table.get("voltage_regulator_on", True), table["target_v"] / base_kv, np.nan)
+    stored_pu = _find_stored_voltages(tables, name, "v_mag") / base_kv
+    is_remote = (table["regulated_element_id"] != b"") & (table["regulated_element_id"] != table["id"])
+    is_remote &= (table["regulated_bus_id"] != table["bus_id"]) | (table["bus_id"] == b"")
     fallback_pu = np.where(np.abs(setpoint_pu - 1) < 0.2, setpoint_pu, 1.0)
     return np.where(is_remote & ~np.isnan(setpoint_pu), np.where(stored_pu > 0, stored_pu, fallback_pu), setpoint_pu)
 
@@ -85,7 +89,9 @@ def _mark_slacks(builder: GridBuilder, tables: Tables, nodes: Nodes) -> None:
     rows = order[np.isin(table["bus_id"][order], tables["slacks"]["bus_id"])]
     rows = rows[np.unique(table["bus_id"][rows], return_index=True)[1]] if len(rows) else order[:1]
     builder.buses.is_slack[bus[rows]] = True
-    builder.buses.angle_deg[bus[rows]] = np.nan_to_num(_find_stored_voltages(tables, "v_angle")[rows])
+    builder.buses.angle_deg[bus[rows]] = np.nan_to_num(_find_stored_voltages(tables, "generators", "v_angle")[rows])
+    stored_kv = np.nan_to_num(_find_stored_voltages(tables, "generators", "v_mag")[rows])
+    builder.buses.voltage_pu[bus[rows]] = stored_kv / nodes.base_kv[bus[rows]]
 
 
 def _add_converters(builder: GridBuilder, tables: Tables, nodes: Nodes, name: str) -> TextArray:
@@ -100,20 +106,22 @@ def _add_converters(builder: GridBuilder, tables: Tables, nodes: Nodes, name: st
     p_mw *= np.where(is_rectifier, -1, (1 - table["loss_factor"] / 100) ** 2)
     is_lcc = "power_factor" in table
     q_mvar = -np.abs(p_mw * np.tan(np.arccos(table["power_factor"]))) if is_lcc else table["target_q"]
+    power_mva = table.get("injection_mva", p_mw + 1j * np.nan_to_num(q_mvar))
     builder.add_generators(
         bus,
         nodes.is_connected(name),
-        p_mw + 1j * np.nan_to_num(q_mvar),
-        np.nan if is_lcc else _get_setpoints(table, nodes.base_kv[bus]),
-        p_mw,
+        power_mva,
+        np.nan if is_lcc else _find_local_setpoints(tables, nodes, name),
+        power_mva.real,
         (_get_limit(table, "min_q_at_target_p"), _get_limit(table, "max_q_at_target_p")),
-        p_mw,
+        power_mva.real,
         np.where(is_found, line + 1, np.nan),
     )
     return table["id"]
 
 
-def _add_compensators(builder: GridBuilder, table: Table, nodes: Nodes) -> None:
+def _add_compensators(builder: GridBuilder, tables: Tables, nodes: Nodes) -> None:
+    table = tables["static_var_compensators"]
     bus, is_connected = nodes.get_buses("static_var_compensators"), nodes.is_connected("static_var_compensators")
     is_regulating = is_connected & table["regulating"].astype(np.bool_)
     holds_voltage = is_regulating & (table["regulation_mode"] == b"VOLTAGE") & (table["target_v"] > 0)
@@ -122,7 +130,8 @@ def _add_compensators(builder: GridBuilder, table: Table, nodes: Nodes) -> None:
     lowest, highest = (
         np.clip(table[name][holds_voltage] * base_kv**2, -UNLIMITED_MW, UNLIMITED_MW) for name in ("b_min", "b_max")
     )
-    builder.add_compensators(bus[holds_voltage], table["target_v"][holds_voltage] / base_kv, 0, (lowest, highest))
+    setpoint_pu = _find_local_setpoints(tables, nodes, "static_var_compensators")
+    builder.add_compensators(bus[holds_voltage], setpoint_pu[holds_voltage], 0, (lowest, highest))
 
 
 def _add_shunts(builder: GridBuilder, tables: Tables, nodes: Nodes) -> None:
@@ -140,5 +149,6 @@ def _add_shunts(builder: GridBuilder, tables: Tables, nodes: Nodes) -> None:
     )
     step = np.concatenate([step, 0 * first, 1 + listed["row"] - first[inverse]])
     is_initial = step == (table["section_count"] * is_connected)[owner]
-    steps = ShuntSteps(derive_ids(table["id"])[owner], bus[owner], step, is_initial, admittance.real, admittance.imag)
+    ids, source_id = derive_ids(table["id"])[owner], np.where(step == 0, table["id"][owner], b"")
+    steps = ShuntSteps(ids, bus[owner], step, is_initial, admittance.real, admittance.imag, source_id)
     builder.shunt_steps = select_rows(steps, np.lexsort((step, owner)))

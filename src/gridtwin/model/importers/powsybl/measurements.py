@@ -10,8 +10,8 @@ from gridtwin.model.grid import Grid
 from gridtwin.model.importers.measurements import Model, describe_skipped
 from gridtwin.model.importers.powsybl.identifiers import derive_ids
 from gridtwin.model.importers.powsybl.nodes import INJECTION_TABLES, Nodes
-from gridtwin.model.powsybl_tables.process import Tables
-from gridtwin.model.sensors import SETTING_SIGMA, SensorKind, Sensors
+from gridtwin.model.powsybl_tables.process import Table, Tables
+from gridtwin.model.sensors import IS_DISCRETE, SETTING_SIGMA, SensorKind, Sensors
 from gridtwin.model.tables import find_rows, join_text, select_rows
 from gridtwin.model.validation import find_home_buses
 
@@ -29,6 +29,8 @@ _BUS_KINDS = {
 }
 _POWER_KINDS = {b"activepower": 0, b"reactivepower": 1}
 _CURRENT_TYPES = (b"current", b"linecurrent", b"phasecurrent")
+_MULTIPLIERS = {b"p": -12, b"n": -9, b"micro": -6, b"m": -3, b"c": -2, b"d": -1, b"none": 0, b"k": 3, b"M": 6, b"G": 9}
+"""The exponent of each UnitMultiplier."""
 
 
 def _look_up(keys: NDArray[Any], values: NDArray[Any], queries: NDArray[Any]) -> NDArray[Any]:
@@ -53,6 +55,39 @@ def _get_sigmas(grid: Grid, sensors: Sensors) -> FloatArray:
         SensorKind.SHUNT_STEP: SETTING_SIGMA,
     }
     return np.asarray(np.select([kind == key for key in sigmas], list(sigmas.values()), sigma_mw).round(6))
+
+
+def _find_tap_branches(grid: Grid, tables: Tables, branch: NDArray[Any]) -> NDArray[Any]:
+    """Return the branch whose table belongs to the tap changer of each measurement, or -1.
+
+    `branch` is that of the measurement's terminal. It suffices where the winding has only one tap changer.
+    """
+    changers, source_id, rows = tables["tap_changers"], grid.branches.source_id, np.arange(len(grid.branches))
+    number = np.array([text[-1:] for text in changers["alias_type"].tolist()], "S1")
+    owner = np.maximum(
+        *(_look_up(source_id, rows, ids) for ids in (changers["id"], join_text(changers["id"], b"/", number)))
+    )
+    is_phase = np.strings.find(changers["alias_type"], b"Phase") >= 0
+    is_tabulated = is_phase | ~np.isin(owner, owner[is_phase])
+    changer = _look_up(changers["alias"], changers["row"], tables["measurements"]["resource"])
+    has_several = np.bincount(owner[owner >= 0], minlength=len(rows) + 1)[branch] > 1
+    named_branch = np.append(np.where(is_tabulated, owner, -1), -1)[changer]
+    return np.where(changer >= 0, named_branch, np.where(has_several, -1, branch))
+
+
+def _compute_scales(table: Table, kind: NDArray[Any]) -> FloatArray:
+    """Return the factor from each measurement's unit to that of its kind, or NaN if the multiplier is unknown."""
+    exponent = np.select(
+        [kind == SensorKind.VOLTAGE_KV, np.isin(kind, (SensorKind.CURRENT_A, SensorKind.ANGLE_DEG))], [3, 0], 6
+    )
+    multipliers, units = (
+        [text.rpartition(b".")[2] for text in table[name].tolist()] for name in ("multiplier", "unit")
+    )
+    stated = [
+        _MULTIPLIERS.get(text, np.nan) if text else item for text, item in zip(multipliers, exponent, strict=True)
+    ]
+    scale = 10.0 ** (np.array(stated) - exponent) * np.where(np.array(units) == b"rad", 180 / np.pi, 1)
+    return np.where(IS_DISCRETE[kind], 1.0, scale)
 
 
 def convert_measurements(grid: Grid, tables: Tables, nodes: Nodes) -> Model:
@@ -98,14 +133,16 @@ def convert_measurements(grid: Grid, tables: Tables, nodes: Nodes) -> Model:
     assign_kind(np.isin(quantity, _CURRENT_TYPES) & has_end, SensorKind.CURRENT_A, branch)
     is_switch = np.append(branches.switch_kind, 0)[branch] > 0
     assign_kind((quantity == b"switchposition") & is_switch, SensorKind.BREAKER, branch)
-    assign_kind((quantity == b"tapposition") & np.isin(branch, grid.taps.branch_index), SensorKind.TAP_POSITION, branch)
+    tapped = _find_tap_branches(grid, tables, branch)
+    assign_kind((quantity == b"tapposition") & np.isin(tapped, grid.taps.branch_index), SensorKind.TAP_POSITION, tapped)
     assign_kind((quantity == b"shuntcompensatorsection") & (shunt >= 0), SensorKind.SHUNT_STEP, shunt)
 
     is_flow = np.isin(kind, (SensorKind.P_FLOW_MW, SensorKind.Q_FLOW_MVAR))
     is_injection = np.isin(kind, (SensorKind.P_INJECTION_MW, SensorKind.Q_INJECTION_MVAR))
     is_reversed = (is_flow | is_injection) & ((np.strings.lower(table["is_flow_in"]) != b"false") != is_flow)
     side *= is_flow | (kind == SensorKind.CURRENT_A)
-    count, is_used = len(kind), kind >= 0
+    scale = _compute_scales(table, kind) * np.where(is_reversed, -1, 1)
+    count, is_used = len(kind), (kind >= 0) & ~np.isnan(scale)
     sensors = Sensors(
         table["id"],
         np.zeros(count, np.int32),
@@ -128,10 +165,11 @@ def convert_measurements(grid: Grid, tables: Tables, nodes: Nodes) -> Model:
         gateway_id=gateway_id,
     )
     notes = (
-        f"the file's {len(sensors)} measurements have default sigmas, and {is_reversed.sum()} count power in the other "
-        "direction than gridtwin; `gridtwin model points` lists them",
-        *describe_skipped(table["id"][~is_used], "have a type or an element that gridtwin cannot use"),
+        f"the file's {len(sensors)} measurements have default sigmas, and {(scale[is_used] != 1).sum()} have another "
+        "unit or direction than in gridtwin; `gridtwin model points` lists them",
+        *describe_skipped(
+            table["id"][~is_used],
+            "have a type, unit, tap changer or element that gridtwin cannot use",
+        ),
     )
-    return Model(
-        grid, sensors, notes=notes, sensor_names=table["name"][is_used], is_sensor_reversed=is_reversed[is_used]
-    )
+    return Model(grid, sensors, notes=notes, sensor_names=table["name"][is_used], sensor_scales=scale[is_used])

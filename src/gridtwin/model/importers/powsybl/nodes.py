@@ -134,6 +134,8 @@ class Nodes:
         return self._buses[name, side]
 
     def is_connected(self, name: str, side: str = "") -> BoolArray:
-        """At a node, only switches disconnect a terminal."""
+        """At a node, only switches disconnect a terminal, unless the file has a status apart from them."""
+        if (is_in_service := self._tables[name].get(f"is_in_service{side}")) is not None:
+            return is_in_service
         is_at_node = self._buses[name, side] < self.first_configured
         return np.asarray(is_at_node | self._tables[name].get(f"connected{side}", True), np.bool_)
