@@ -32,7 +32,7 @@ class VersionDecoder {
   decode({
     keyframes,
     deltas,
-    baseline,
+    comparison,
     simulated,
     listLength,
     layer,
@@ -46,7 +46,8 @@ class VersionDecoder {
     if (simulated) applySimulation(state, this.geometry, simulated);
     const restore = (other: EncodedVersion) =>
       this.restoreState((area) => unpackImage(other.keyframes[area]), other.deltas, { rejections: [], settings: [] });
-    const differences = baseline ? findDifferences(restore(baseline), state, this.geometry) : [];
+    const revised = comparison?.revision ? restore(comparison.revision) : state;
+    const differences = comparison ? findDifferences(restore(comparison.baseline), revised, this.geometry) : [];
     const rejectionPairs = new Int32Array(2 * rejections.length);
     rejections.forEach(({ sensorIndex, reason }, row) => rejectionPairs.set([sensorIndex, reason], 2 * row));
     return {

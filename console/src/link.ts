@@ -72,11 +72,19 @@ function describeView(store: Store): URLSearchParams {
 }
 
 let writtenFragment: string | undefined;
+/** The view that is shown instead of a link that failed to load. The address keeps the link, for another attempt. */
+let fallbackFragment: string | undefined;
 
 export function updateLink(store: Store): void {
   // An address that the operator has changed is followed first.
   if (store.loading || (!isFollowing && location.hash.slice(1) !== writtenFragment)) return;
   const [fields, previous] = [describeView(store), readFragment()];
+  if (isFollowing) fallbackFragment = store.retryLoad && `${fields}`;
+  if (store.retryLoad && `${fields}` === fallbackFragment) {
+    [isFollowing, writtenFragment] = [false, location.hash.slice(1)];
+    return;
+  }
+  fallbackFragment = undefined;
   if (`${fields}` !== location.hash.slice(1)) {
     const isMajorChange = [...fields.keys(), ...previous.keys()].some(
       (name) => !MINOR_FIELDS.includes(name) && fields.get(name) !== previous.get(name),
@@ -93,7 +101,9 @@ function showSource(store: Store, fields: URLSearchParams): Partial<Store> {
   const centre = findOtherCentre(store, fields);
   const step = fields.get("step") ?? "1";
   if (
-    ![version ?? "1", known ?? "1", time ?? "1", step].every((text) => /^\d{1,15}$/.test(text)) ||
+    ![version ?? "1", known ?? "1", step].every((text) => /^\d{1,15}$/.test(text)) ||
+    // A time in milliseconds with fewer digits is before 2001, and has been truncated.
+    (time !== null && !/^\d{13,15}$/.test(time)) ||
     !/^([0-9a-f]{32})?$/.test(id ?? "")
   ) {
     store.showLive();

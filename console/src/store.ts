@@ -4,12 +4,13 @@ import { AlarmFeed } from "./data/alarms";
 import type { Api } from "./data/api";
 import type { Centres } from "./data/centres";
 import type { Decoder } from "./data/decoder";
-import type { DecodeResult } from "./data/messages";
+import { loadDraft, saveDraft } from "./data/drafts";
+import type { Comparison, DecodeResult } from "./data/messages";
 import type { ElementRef, GridModel } from "./data/model";
 import { ModelCache } from "./data/models";
 import { OrderEditor } from "./data/orders";
-import { type Action, collectChanges, type Job, type Simulation } from "./data/simulation";
-import { GridState } from "./data/state";
+import { type Action, collectChanges, type Job, type Simulation, translateActions } from "./data/simulation";
+import { GridState, Position } from "./data/state";
 import type { LiveVersion } from "./data/subscription";
 import type { CurrencyClaim, EncodedVersion, UpdateHeader } from "./data/update";
 import { createOverlayChanges, type Overlays } from "./map/overlays";
@@ -28,8 +29,15 @@ export type Mode =
   /**
    * `shownVersion` itself or, with it as the `baseline`, the past as known at the picture's later version.
    * `requestedTimeMs` is the time by which the operator chose it. A revised past is at that time, if it is known.
+   * `revision` is the grid at the baseline's own time as known at the picture's version, if the picture is at another time.
    */
-  | { kind: "history"; shownVersion: number; baseline?: EncodedVersion; requestedTimeMs?: number }
+  | {
+      kind: "history";
+      shownVersion: number;
+      baseline?: EncodedVersion;
+      revision?: EncodedVersion;
+      requestedTimeMs?: number;
+    }
   /** The version on which a what-if ran. */
   | { kind: "simulation"; simulation: Simulation };
 
@@ -51,12 +59,26 @@ function listStaleAreas(mode: Mode, header: UpdateHeader): number[] {
   return mode.kind === "live" ? header.stale_areas : (header.frameless_areas ?? []);
 }
 
+/** Returns the two states of one instant that the list of revisions compares, unless their models differ. */
+export function getComparison(mode: Mode, header: UpdateHeader): Comparison | undefined {
+  if (mode.kind !== "history" || mode.baseline?.header.model_hash !== header.model_hash) return undefined;
+  return { baseline: mode.baseline, revision: mode.revision };
+}
+
 export interface Picture extends Omit<DecodeResult, "mapChanges"> {
   header: UpdateHeader;
   mode: Mode;
   state: GridState;
   /** The number of a simulation's steps that `state` includes. */
   stepCount: number;
+  /** The branch ends that those steps have opened. */
+  openedEnds: Set<number>;
+}
+
+interface WhatIfDraft {
+  actions: Action[];
+  mode: Job["mode"];
+  modelHash: string;
 }
 
 export const TAB_TITLES = {
@@ -104,6 +126,9 @@ export class Store {
   readonly orders: OrderEditor;
   alarms: AlarmFeed;
   models: ModelCache;
+  /** Those of a displayed what-if. While `whatIfActions` is this array, the operator has written none of them. */
+  private adoptedActions?: Action[];
+  private failedLoad?: { message: string; retry(): void };
   private loadCount = 0;
   private requestedTimeMs?: number;
   private linkedView?: { loadCount: number; liveModelHash?: string; resolve: (model: GridModel) => Partial<Store> };
@@ -129,6 +154,7 @@ export class Store {
     this.orders = new OrderEditor(this.api, render);
     this.alarms = new AlarmFeed(this.api, render);
     this.models = new ModelCache(this.api, model);
+    void this.restoreWhatIfDraft();
   }
 
   /** Of the present centre. An operation of several requests keeps the one with which it began. */
@@ -152,7 +178,13 @@ export class Store {
 
   /** The time of the past view that is being loaded, from which a further step continues. */
   get loadingTimeMs(): number | undefined {
-    return this.loading || this.fixedSource?.mode !== this.picture?.mode ? this.requestedTimeMs : undefined;
+    const isDecoding = this.fixedSource !== undefined && this.fixedSource.mode !== this.picture?.mode;
+    return this.loading || isDecoding ? this.requestedTimeMs : undefined;
+  }
+
+  /** Repeats the load whose failure is displayed, if one is. */
+  get retryLoad(): (() => void) | undefined {
+    return this.failedLoad?.message === this.error ? this.failedLoad?.retry : undefined;
   }
 
   /** False for a revised past, which has no stale or silent areas. */
@@ -195,6 +227,7 @@ export class Store {
   update(changes: Partial<Store> = {}): void {
     if (changes.tab && changes.tab !== this.tab) this.listLength = DEFAULT_LIST_LENGTH;
     Object.assign(this, changes);
+    if (changes.whatIfActions || changes.whatIfMode) this.saveWhatIfDraft();
     this.scheduleDecode();
     void this.drawMap({});
     this.render();
@@ -227,8 +260,8 @@ export class Store {
     this.models = new ModelCache(this.api, this.model);
     this.orders.api = this.api;
     this.orders.dropJob();
-    this.requestedTimeMs = undefined;
-    this.update({ picture: undefined, pendingJob: undefined, loading: undefined, whatIfActions: [] });
+    this.requestedTimeMs = this.failedLoad = undefined;
+    this.update({ picture: undefined, pendingJob: undefined, loading: undefined });
   }
 
   /** Any API node can end the session. The page leaves only once one has confirmed that. */
@@ -269,7 +302,10 @@ export class Store {
       this.fixedSource = source;
       this.update({ loading: undefined });
     } catch (error) {
-      if (loadCount === this.loadCount) this.update({ loading: undefined, error: (error as Error).message });
+      if (loadCount !== this.loadCount) return;
+      const { message } = error as Error;
+      this.failedLoad = { message, retry: () => void this.showFixed(description, load, requestedTimeMs) };
+      this.update({ loading: undefined, error: message });
     }
   }
 
@@ -283,6 +319,31 @@ export class Store {
       resolve: (model) => ({ error: undefined, ...resolve(model) }),
     };
     this.update(resolve(this.model));
+  }
+
+  private saveWhatIfDraft(): void {
+    const actions = this.whatIfActions === this.adoptedActions ? [] : this.whatIfActions;
+    const draft: WhatIfDraft = { actions, mode: this.whatIfMode, modelHash: this.model.document.model_hash };
+    saveDraft(this.api.session, "what-if", draft);
+  }
+
+  private async restoreWhatIfDraft(): Promise<void> {
+    const draft = loadDraft<WhatIfDraft>(this.api.session, "what-if");
+    if (!draft?.actions.length) return;
+    try {
+      const model = await this.models.load(draft.modelHash);
+      this.update({ ...this.translateWhatIf(draft.actions, model, this.model), whatIfMode: draft.mode });
+    } catch (error) {
+      this.update({ error: `The what-if that you were writing could not be restored. ${(error as Error).message}` });
+    }
+  }
+
+  private translateWhatIf(actions: Action[], from: GridModel, to: GridModel): Partial<Store> {
+    const whatIfActions = translateActions(actions, from, to);
+    if (actions === this.adoptedActions) this.adoptedActions = whatIfActions;
+    const droppedCount = actions.length - whatIfActions.length;
+    const error = `${droppedCount} of the new what-if's actions were removed: the grid model of this version lacks their elements.`;
+    return droppedCount ? { whatIfActions, error } : { whatIfActions };
   }
 
   private getSourceToDecode(): Source | undefined {
@@ -332,16 +393,15 @@ export class Store {
     if (model !== this.decoderModel) this.decoder.setGeometry((this.decoderModel = model).geometry);
     const reusableBuffer = model === this.model ? this.reusableBuffer : undefined;
     this.reusableBuffer = undefined;
+    const simulated = mode.kind === "simulation" ? collectChanges(mode.simulation, stepCount) : undefined;
+    const comparison = getComparison(mode, encoded.header);
     const { mapChanges, ...result } = await this.decoder.decode(encoded, {
       layer,
       listLength,
       reusableBuffer,
       ageS: mode.kind === "live" ? mode.claim.getAgeS() : 0,
-      baseline:
-        mode.kind === "history" && mode.baseline?.header.model_hash === encoded.header.model_hash
-          ? mode.baseline
-          : undefined,
-      simulated: mode.kind === "simulation" ? collectChanges(mode.simulation, stepCount) : undefined,
+      comparison,
+      simulated,
     });
     this.mapSource = source;
     await this.drawMap(mapChanges);
@@ -349,48 +409,35 @@ export class Store {
     this.reusableBuffer = model === this.model ? this.picture?.buffer : undefined;
     const state = new GridState(result.counts, result.buffer);
     const isNewMode = mode !== this.picture?.mode;
-    this.picture = { ...result, header: encoded.header, mode, state, stepCount };
+    const endPositions = [...new Map(simulated?.endPositions)];
+    const openedEnds = new Set(endPositions.flatMap(([end, position]) => (position === Position.open ? [end] : [])));
+    this.picture = { ...result, header: encoded.header, mode, state, stepCount, openedEnds };
     if (model !== this.model) this.adoptModel(model);
     // A what-if from a link can be extended like one that was composed here.
-    if (isNewMode && mode.kind === "simulation" && this.canOperate && !this.whatIfActions.length) {
-      [this.whatIfActions, this.whatIfMode] = [mode.simulation.actions, mode.simulation.job.mode];
+    const hasDraft = this.whatIfActions.length > 0 && this.whatIfActions !== this.adoptedActions;
+    if (isNewMode && mode.kind === "simulation" && this.canOperate && !hasDraft) {
+      this.whatIfActions = this.adoptedActions = mode.simulation.actions;
+      this.whatIfMode = mode.simulation.job.mode;
     }
   }
 
   /** Translates whatever names an element. What the model lacks is dropped, and an action with a notice. */
   private adoptModel(model: GridModel): void {
     const translate = (element?: ElementRef) => element && model.translateElement(this.model, element);
-    const whatIfActions = this.whatIfActions.flatMap((action) => {
-      if (action.type === "lose_generator") {
-        const id = model.translateGeneratorId(this.model, Number(action.id));
-        return id === undefined ? [] : [{ ...action, id }];
-      }
-      if (action.type !== "lose_branch" && action.type !== "lose_substation") return [action];
-      const element = translate(
-        this.model.findElement(action.type === "lose_branch" ? "branch" : "substation", action.id),
-      );
-      return element ? [{ ...action, id: Number(model.getId(element)) }] : [];
-    });
     const view = this.linkedView?.loadCount === this.loadCount ? this.linkedView : undefined;
     const linkedHash = this.fixedSource?.encoded.header.model_hash ?? view?.liveModelHash;
     const isLinkedModel = linkedHash === model.document.model_hash;
     if (isLinkedModel) this.linkedView = undefined;
     this.overlays = undefined;
     for (const draft of this.overrideDrafts.values()) draft.element = translate(draft.element);
-    const droppedCount = this.whatIfActions.length - whatIfActions.length;
     this.update({
       model,
-      whatIfActions,
       selection: translate(this.selection),
       diagramSubstation: translate(this.model.findElement("substation", this.diagramSubstation ?? ""))?.index,
       focus: undefined,
       highlight: undefined,
       ...(isLinkedModel ? view?.resolve(model) : {}),
-      ...(droppedCount
-        ? {
-            error: `${droppedCount} of the new what-if's actions were removed: the grid model of this version lacks their elements.`,
-          }
-        : {}),
+      ...this.translateWhatIf(this.whatIfActions, this.model, model),
     });
   }
 }

@@ -172,6 +172,8 @@ class Field:
         values, forced_values, now_us = self.values, self.forced_values, get_system_time_us()
         readings = []
         for sensor in range(*self.system.gateway_sensor_start[gateway : gateway + 2]):
+            if self.system.sensors.is_manual[sensor]:
+                continue
             value = forced_values.get(sensor, values[sensor])
             readings.append((self.system.sensors.id[sensor].decode(), value() if callable(value) else value, now_us))
         self.sample_count += 1

@@ -1,5 +1,7 @@
 """The console on a pair of centres with TLS."""
 
+import re
+
 import pytest
 from playwright.sync_api import expect
 
@@ -10,12 +12,14 @@ from tests.console.pages import (
     click_button,
     fill_crew_report,
     get_breaker_id,
+    get_section,
     get_status,
     open_tab,
     select_element,
     wait_for_later_version,
     wait_until_known,
 )
+from tests.console.scripted import CORS_HEADERS
 from tests.polling import TIMEOUT_S
 
 
@@ -65,6 +69,28 @@ def test_a_link_to_a_version_is_not_opened_at_the_other_centre(page):
     page.goto(link)
     expect(page.get_by_text("The link is to a version of centre north")).to_be_visible()
     expect(get_status(page)).to_contain_text("LIVE")
+
+
+def test_a_change_of_centre_keeps_the_drafts_and_drops_the_check(page):
+    click_button(inspector := select_element(page, TRIGGER_NAME), "What if it trips?")
+    click_button(inspector, "Add to the order: open")
+    order = get_section(page, "Switching order")
+
+    def serve_running_job(route):
+        """The pair has no what-if node."""
+        if route.request.method == "POST":
+            job = {"id": "0" * 32, "status": "running", "step_count": 0, "order": route.request.post_data_json}
+            route.fulfill(json=job, headers=CORS_HEADERS)
+
+    page.route(re.compile("/v1/switching-orders"), serve_running_job)
+    click_button(order, "Check on the displayed version")
+    expect(order.get_by_role("status")).to_contain_text("Checked 0 of 1 steps")
+    click_button(page, "Use south")
+    expect(get_centre(page)).to_have_text("south")
+    expect(order.get_by_role("listitem")).to_contain_text(TRIGGER_NAME)
+    expect(order.get_by_role("status")).to_have_count(0)
+    open_tab(page, "What-if")
+    expect(get_section(page, "New what-if")).to_contain_text(f"Lose branch {TRIGGER_NAME}")
 
 
 def test_the_page_leaves_a_silent_centre_and_says_what_may_be_missing(system, pair, page):

@@ -17,7 +17,7 @@ from gridtwin.protocol.contingencies import OutageId
 from gridtwin.runtime.profile import load_profile
 from tests.console.cluster import run_cluster
 from tests.console.field import TRIGGER_NAME, WEAK_NAME, find_branch
-from tests.console.pages import get_alarm, get_section, get_status, open_tab
+from tests.console.pages import click_button, get_alarm, get_section, get_status, open_tab, select_element
 from tests.polling import TIMEOUT_S, wait_until
 
 OLD_USER_AGENT = "Python/3.11 aiohttp/3.13.2"
@@ -51,6 +51,20 @@ def test_the_list_names_its_version_and_a_row_opens_as_a_what_if(page):
     expect(get_status(page)).to_contain_text("SIMULATION")
     expect(get_section(page, "Simulated outcome")).to_contain_text(f"Lose branch {TRIGGER_NAME}")
     expect(get_section(page, "Spread")).to_contain_text(WEAK_NAME)
+
+
+def test_the_list_names_the_worst_outage_and_a_row_has_details_and_spares_a_draft(page):
+    """U516, U519"""
+    click_button(select_element(page, WEAK_NAME), "What if it trips?")
+    open_tab(page, "N-1")
+    section = get_section(page, "If one element is lost")
+    expect(section).to_contain_text(re.compile("The worst.* is the loss of .*new rows come first"))
+    section.get_by_label(f"Details of {TRIGGER_NAME}").press("Enter")
+    expect(section.get_by_role("button", name=re.compile(rf"^{WEAK_NAME} ?overload"))).to_be_visible()
+    section.get_by_role("button", name=re.compile(f"^{TRIGGER_NAME}")).first.press("Enter")
+    expect(get_section(page, "Simulated outcome")).to_contain_text(f"Lose branch {TRIGGER_NAME}")
+    expect(get_section(page, "New what-if").locator(".item")).to_have_text([f"Lose branch {WEAK_NAME}Remove"])
+    expect(page.get_by_label("Selected element").get_by_role("heading", level=2)).to_have_text(TRIGGER_NAME)
 
 
 def test_a_violation_raises_an_alarm_that_a_client_of_release_0_4_is_not_sent(page, call, supervisor):

@@ -11,9 +11,10 @@ from gridtwin.model.assembly import build_system
 from gridtwin.model.grid import BranchKind, SwitchKind, get_end_buses
 from gridtwin.model.sensors import SensorKind
 from gridtwin.simulator.placement import create_sensors
-from gridtwin.simulator.substations import add_substations
+from gridtwin.simulator.substations import BayFinder, add_substations
 from gridtwin.simulator.synthetic import create_synthetic_grid
-from tests.console.pages import click_button, get_section, select_element
+from tests.console.pages import click_button, get_section, run_what_if, select_element
+from tests.console.scripted import edit_what_if_results
 from tests.topology.support import find_loaded_line, list_line_breakers
 
 LIST_SYMBOLS = """(svg) => [...svg.querySelectorAll(".breaker")].map((symbol) => {
@@ -22,6 +23,7 @@ LIST_SYMBOLS = """(svg) => [...svg.querySelectorAll(".breaker")].map((symbol) =>
 })"""
 MEASURE_SMALLEST_TEXT = """(svg) => Math.min(...[...svg.querySelectorAll("text")].map(
     (text) => parseFloat(getComputedStyle(text).fontSize) * text.getScreenCTM().a))"""
+MEASURE_CENTRE = "(frame) => (frame.scrollLeft + frame.clientWidth / 2) / frame.scrollWidth"
 
 
 @pytest.fixture(scope="module")
@@ -87,3 +89,101 @@ def test_search_finds_a_sensor_and_a_line_with_its_ends_reversed(page, system):
     expect(results.get_by_role("option").first).to_contain_text(re.compile(f"^{re.escape(name)}"))
     search.fill(f"{sensor_id}?&#")
     expect(results).to_have_text("Nothing matches.")
+
+
+def find_branch_with_single_breakers(system, kind):
+    """Return a branch of `kind` that has a meter and one breaker at each end."""
+    grid, finder = system.grid, BayFinder(system.grid)
+    metered = system.sensors.element_index[system.sensors.kind == SensorKind.P_FLOW_MW]
+    return next(
+        row
+        for row in np.intersect1d(np.flatnonzero(grid.branches.kind == kind), metered)
+        if all(len(finder.list_breakers(node)) == 1 for node in get_end_buses(grid)[row].tolist())
+    )
+
+
+def test_the_ends_of_a_line_show_its_bays_and_its_steps_operate_their_breakers(page, field, system):
+    """U503"""
+    branches, line = system.grid.branches, find_loaded_line(system)
+    breakers = list_line_breakers(system, line)
+    inspector = select_element(page, f"Line {branches.id[line]}")
+    ends = get_section(inspector, "Ends")
+    expect(ends.get_by_text("bay CLOSED")).to_have_count(2)
+    field.open_branches(breakers)
+    expect(ends.get_by_text("bay OPEN")).to_have_count(2)
+    expect(ends.get_by_text("breaker OPEN")).to_have_count(len(breakers))
+    click_button(inspector, "Add to the order: close")
+    expected = [re.compile(f"Close .*: {branches.name[row].decode()}") for row in breakers]
+    steps = get_section(page, "Switching order").get_by_role("listitem")
+    expect(steps).to_have_count(len(expected))
+    assert all(pattern.search(" ".join(steps.all_inner_texts())) for pattern in expected)
+    ends.get_by_text("breaker OPEN").first.click()
+    expect(get_section(inspector, "In the bay of")).to_contain_text(branches.name[line].decode())
+    expect(inspector).not_to_contain_text("no breaker")
+
+
+def test_a_what_if_opens_the_breakers_of_a_tripped_line_and_counts_busbars(page, system):
+    """U504, U512"""
+    grid, line = system.grid, find_branch_with_single_breakers(system, BranchKind.LINE)
+    pickups = [{"branch_id": int(grid.branches.id[row]), "pickup_percent": 211 - 120 * row} for row in (0, 1)]
+    results = []
+    edit_what_if_results(page, lambda result: results.append(result) or result.update(near_pickups=pickups))
+    run_what_if(page, f"Line {grid.branches.id[line]}", "What if it trips?")
+    expect(get_section(page, "Ends").get_by_text("breaker OPEN, simulated")).to_have_count(2)
+    expect(get_section(page, "Near their relay's pickup").locator(".row-end")).to_have_text(["91 %simulated"])
+    expect(get_section(page, "Above their relay's pickup for a time")).to_contain_text("211 %")
+    click_button(page, "One-line diagram")
+    view = get_section(page, "One-line diagram")
+    expect(view.get_by_role("button", name="breaker OPEN, simulated")).to_have_count(1)
+    expect(view.get_by_role("button", name="out of service, simulated")).to_have_count(1)
+
+    click_button(page, "Return to live")
+    click_button(page, "Clear")
+    substation = grid.buses.substation_index[grid.branches.to_bus_index[line]]
+    run_what_if(page, grid.substations.name[substation].decode(), "What if it is lost?")
+    lost_ids = [bus_id for step in results[-1]["steps"] for bus_id in step["lost_bus_ids"]]
+    busbar_count = np.isin(grid.buses.id[np.isfinite(grid.buses.max_voltage_pu)], lost_ids).sum()
+    assert 0 < busbar_count < len(lost_ids)
+    expect(get_section(page, "Simulated outcome")).to_contain_text(re.compile(rf"Buses lost{busbar_count}\D"))
+
+
+def test_a_dead_transformer_is_hollow_and_a_disconnector_is_no_breaker(page, field, system):
+    """U510"""
+    grid, transformer = system.grid, find_branch_with_single_breakers(system, BranchKind.TRANSFORMER)
+    field.open_branches(list_line_breakers(system, transformer))
+    inspector = select_element(page, f"Transformer {grid.branches.id[transformer]}")
+    click_button(inspector, "One-line diagram")
+    expect(get_section(page, "One-line diagram").locator(".target.selected .conductor.hollow")).to_have_count(1)
+    disconnector = np.flatnonzero(grid.branches.switch_kind == SwitchKind.DISCONNECTOR)[0]
+    select_element(page, f"Bus {grid.buses.id[grid.branches.to_bus_index[disconnector]]}")
+    row = get_section(inspector, "Branches").locator(".row").filter(has_text=grid.branches.name[disconnector].decode())
+    expect(row).to_contain_text(re.compile("disconnector (CLOSED|OPEN), observed"))
+    expect(row.locator(".breaker rect").first).to_have_attribute("rx", "8")
+
+
+def test_a_breaker_has_the_readings_of_its_bay(page, system):
+    """U511, U515"""
+    sensors, line = system.sensors, find_branch_with_single_breakers(system, BranchKind.LINE)
+    meter = np.flatnonzero((sensors.kind == SensorKind.P_FLOW_MW) & (sensors.element_index == line))[0]
+    breaker = list_line_breakers(system, line)[sensors.side[meter]]
+    inspector = select_element(page, system.grid.branches.name[breaker].decode())
+    expect(get_section(inspector, "Flows through it")).to_contain_text("Measured power flows")
+    click_button(inspector, "Show readings and residuals")
+    expect(get_section(inspector, "Readings").locator("details")).to_contain_text(sensors.id[meter].decode())
+
+
+def test_a_narrow_window_keeps_the_buttons_and_a_zoom_keeps_the_centre(page, system):
+    """U524"""
+    substation = np.argmax(np.bincount(system.grid.buses.substation_index))
+    page.set_viewport_size({"width": 1024, "height": 768})
+    inspector = select_element(page, system.grid.substations.name[substation].decode())
+    for button in page.locator(".toolbar button").all():
+        expect(button).to_be_in_viewport(ratio=1)
+    click_button(inspector, "One-line diagram")
+    view = get_section(page, "One-line diagram")
+    frame = view.locator(".diagram")
+    expect(frame.locator("text.name").first).to_be_in_viewport()
+    frame.evaluate("(frame) => frame.scrollTo(0.6 * frame.scrollWidth, 0)")
+    centre = frame.evaluate(MEASURE_CENTRE)
+    click_button(view, "Zoom in")
+    assert frame.evaluate(MEASURE_CENTRE) == pytest.approx(centre, abs=0.01)

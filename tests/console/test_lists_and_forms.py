@@ -260,3 +260,45 @@ def test_a_crew_report_outlasts_another_selection(page, system):
     click_button(report, "Cancel")
     select_element(page, WEAK_NAME)
     expect(banners).not_to_contain_text("has not been logged")
+
+
+def test_an_unseen_high_alarm_is_above_a_seen_low_one(page):
+    """U518"""
+    acknowledged = {"state": "acknowledged", "acknowledged_by": "operator"}
+    alarms = ScriptedAlarms(
+        page,
+        create_alarm(1, **acknowledged),
+        create_alarm(2, priority="high", state="returned", ended_at="2027-01-08T12:01:00Z"),
+        create_alarm(3, group="group", priority="medium", **acknowledged),
+        create_alarm(4, group="group"),
+    )
+    rows = alarms.section.locator(".alarm-row")
+    expect(rows).to_have_text([re.compile("^HAlarm 2"), re.compile("^M.*1 unacknowledged"), re.compile("^LAlarm 1")])
+    expect(rows.nth(1).get_by_role("img")).to_have_attribute("aria-label", "medium priority, unacknowledged")
+
+
+def test_a_what_if_outlasts_a_reload_and_is_told_apart_from_the_displayed_one(page):
+    """U516, U523"""
+    run_what_if(page, TRIGGER_NAME, "What if it trips?")
+    notice = page.get_by_text("those of another what-if")
+    expect(notice).to_have_count(0)
+    click_button(select_element(page, WEAK_NAME), "What if it trips?")
+    expect(notice).to_be_visible()
+    page.reload()
+    expect(get_status(page)).to_contain_text("SIMULATION")
+    expect(get_section(page, "New what-if").locator(".item")).to_have_count(2)
+
+
+def test_an_open_form_says_that_a_colleague_has_withdrawn_the_report(page, open_page, system):
+    """U523"""
+    breaker_id, colleague = get_breaker_id(system, find_branch(system, TRIGGER_NAME), 1), open_page("administrator")
+    select_element(page, breaker_id)
+    click_button(report := fill_crew_report(page, "closed", "seen"), "Log report")
+    click_button(report, "Withdraw")
+    other = get_section(select_element(colleague, breaker_id), "Crew report")
+    click_button(other, "Withdraw")
+    other.get_by_label("Reason").fill("done")
+    click_button(other, "Log withdrawal")
+    expect(page.locator(".banners")).to_contain_text("was withdrawn, or expired, while your form was open")
+    expect(other).not_to_contain_text("seen")
+    expect(colleague.locator(".banners")).not_to_contain_text("withdrawn")

@@ -8,6 +8,8 @@ from datetime import UTC, datetime
 
 from playwright.sync_api import expect
 
+from gridtwin.model.sensors import MAX_READING_AGE_US
+from gridtwin.model.times import parse_time
 from tests.console.field import TRIGGER_NAME, find_branch
 from tests.console.pages import (
     click_button,
@@ -20,8 +22,9 @@ from tests.console.pages import (
     read_version,
     select_element,
     silence_all_gateways,
+    wait_for_later_version,
 )
-from tests.console.scripted import hold_requests
+from tests.console.scripted import CORS_HEADERS, FAILURE, hold_requests
 from tests.polling import wait_until
 
 
@@ -97,6 +100,20 @@ def test_a_version_without_telemetry_keeps_its_warnings_in_history(page, field, 
     expect(page.get_by_role("button", name=re.compile(r"^Area \d: silent"))).to_have_count(4)
 
 
+def test_a_reading_that_is_too_old_is_not_listed_as_used(page, field, system, call):
+    """U511"""
+    branch_id = int(system.grid.branches.id[find_branch(system, TRIGGER_NAME)])
+    field.keeps_readings = False
+    silence_all_gateways(page, field)
+    silent_since_us = max(
+        parse_time(gateway.reported_until) for gateway in call("list_gateways").gateways if gateway.reported_until
+    )
+    time_us = silent_since_us + MAX_READING_AGE_US + 500_000
+    wait_until(lambda: call("get_update").as_of_us >= time_us)
+    readings = call("get_provenance", branch_id=branch_id, time_us=time_us).readings
+    assert {reading.status for reading in readings if reading.kind == "p_flow_mw"} == {"expired"}
+
+
 def test_an_area_without_a_frame_stays_stale_in_history(page):
     def mark_area(route):
         body = (response := route.fetch()).body()
@@ -122,3 +139,60 @@ def test_steps_back_add_up_while_the_past_is_loading(page):
     wait_until(lambda: page.title() and len(routes) >= 3)
     times = {re.search(r"time=([^&.]+)", route.request.url)[1].replace("%3A", ":") for route in routes}
     assert sorted((shown - datetime.fromisoformat(f"{text}Z")).total_seconds() for text in times) == [60, 120, 180]
+
+
+def test_a_step_back_from_the_live_view_ignores_a_refused_time(page):
+    """U507"""
+    open_tab(page, "History")
+    page.get_by_label("Time in UTC").fill("2001-01-01T00:00")
+    click_button(page, "Go (UTC)")
+    expect(page.locator(".banners")).to_contain_text("is before the first version")
+    with page.expect_request(re.compile("/v1/history/version")) as request:
+        click_button(page, "\N{MINUS SIGN}1 min")
+    assert "time=2001" not in request.value.url
+
+
+def test_an_operation_after_the_shown_version_is_no_revision_of_it(page, field, system):
+    """U508: the link has a version from before the trip, and a time after it."""
+    freeze_normal_version(page)
+    shown_version, branch = read_version(page), find_branch(system, TRIGGER_NAME)
+    click_button(page, "Return to live")
+    position = get_section(select_element(page, get_breaker_id(system, branch)), "Position")
+    field.open_branches([branch])
+    expect(position).to_contain_text("OPENobserved")
+    fields = f"version={shown_version}&known={read_version(page)}&time={round(1000 * time.time())}"
+    page.goto(f"{page.url.partition('#')[0]}#{fields}&breaker={get_breaker_id(system, branch)}")
+    differences = get_section(page, "Revised since it was shown")
+    expect(differences).to_contain_text("Listed are")
+    expect(position).to_contain_text("OPEN")
+    expect(differences).not_to_contain_text("was shown as CLOSED")
+
+
+def test_the_export_of_a_trend_ends_where_its_chart_does(page):
+    """U509"""
+    trend = get_section(select_element(page, TRIGGER_NAME), "Trend")
+    click_button(trend, "Show the trend")
+    expect(trend.get_by_role("img")).to_be_visible()
+    wait_for_later_version(page)
+    version = read_version(page)
+    with page.expect_request(re.compile("format=csv")) as request:
+        click_button(trend, "Export CSV")
+    assert int(re.search(r"known_at=(\d+)", request.value.url)[1]) >= version
+
+
+def test_a_link_outlasts_a_failed_load_and_a_truncated_time_is_refused(page):
+    """U522"""
+    version, address, banners = read_version(page), page.url.partition("#")[0], page.locator(".banners")
+    pattern = re.compile("/v1/encoded-state")
+    page.route(pattern, lambda route: route.fulfill(status=400, json=FAILURE, headers=CORS_HEADERS))
+    page.goto(f"{address}#version={version}")
+    expect(banners).to_contain_text("The request was refused")
+    wait_for_later_version(page)
+    page.reload()
+    expect(banners).to_contain_text("The request was refused")
+    page.unroute(pattern)
+    click_button(banners, "Try again")
+    expect(banners).to_contain_text(f"as operators saw it in version {version}.")
+    page.goto(f"{address}#version={version}&time=17995")
+    expect(banners).to_contain_text("The link is incomplete or damaged")
+    expect(get_status(page)).to_contain_text("LIVE")

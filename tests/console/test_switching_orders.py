@@ -6,8 +6,10 @@ import pytest
 from playwright.sync_api import expect
 
 from gridtwin.errors import NotFoundError, PermissionDeniedError
+from gridtwin.protocol.names import list_display_names
 from gridtwin.protocol.switching import OrderStep
-from tests.console.pages import click_button, get_section, open_tab, select_element
+from tests.console.pages import click_button, get_section, open_tab, run_what_if, select_element
+from tests.console.scripted import CORS_HEADERS, FAILURE
 from tests.contingency.substation import create_system, find_bay, get_switch_id
 from tests.polling import wait_until
 
@@ -78,3 +80,133 @@ def test_an_order_is_edited_checked_and_shared_in_the_browser(open_page, steps):
     expect(shared.get_by_role("status")).to_contain_text("The order fails at step 1")
     expect(shared.get_by_label("Title")).to_have_value("<b>Transfer</b>")
     expect(shared.get_by_role("button", name="Remove")).to_have_count(0)
+
+
+def enter_steps(page, steps):
+    open_tab(page, "Orders")
+    section = get_section(page, "Switching order")
+    for step in steps:
+        section.get_by_label("Operation").select_option(step.type)
+        section.get_by_label("ID", exact=True).fill(step.id)
+        section.get_by_label("ID", exact=True).press("Enter")
+    return section
+
+
+def check_passing_order(page, steps):
+    section = enter_steps(page, steps)
+    click_button(section, "Check on the displayed version")
+    expect(section.get_by_role("status")).to_contain_text("Every step passes")
+    return section
+
+
+def list_step_titles(section):
+    return [text.partition(". ")[2] for text in section.get_by_role("listitem").locator("strong").all_inner_texts()]
+
+
+def test_a_verdict_stops_passing_when_a_breaker_operates_or_changes_cannot_be_listed(page, field, steps):
+    """U502, U521"""
+    section = check_passing_order(page, steps)
+    page.route("**/v1/switching-orders/*", lambda route: route.abort())
+    expect(section.get_by_role("status")).to_contain_text("It is not known whether the grid has changed")
+    page.unroute("**/v1/switching-orders/*")
+    expect(section.get_by_role("status")).to_contain_text("Every step passes")
+    coupler = find_bay().coupler
+    name = select_element(page, get_switch_id(coupler)).get_by_role("heading", level=2).inner_text()
+    field.open_branches([coupler])
+    expect(section).to_contain_text(f"{get_switch_id(coupler)} ({name})")
+    expect(section.get_by_role("status")).to_contain_text("passed on that version. That may no longer hold")
+    expect(section.get_by_role("listitem").locator(".tag")).to_have_text(["passed then"] * 2)
+
+
+def test_a_check_says_that_it_omits_the_displayed_what_if(page, steps):
+    """U505"""
+    run_what_if(page, get_switch_id(find_bay().coupler), "What if it opens?")
+    section = enter_steps(page, steps)
+    click_button(section, "Check without the what-if")
+    expect(section.get_by_role("status")).to_contain_text("does not include the displayed what-if")
+    expect(section).not_to_contain_text("Every step passes")
+
+
+def test_the_verdict_and_the_first_failed_step_of_a_long_order_are_in_view(page, steps):
+    """U506"""
+    page.set_viewport_size({"width": 1280, "height": 800})
+    section = enter_steps(page, [steps[1], *[steps[0]] * 11])
+    click_button(section, "Check on the displayed version")
+    verdict = section.get_by_role("status").filter(has_text="The order fails at step 1")
+    expect(verdict).to_be_in_viewport(ratio=1)
+    expect(section.get_by_role("listitem").first).to_be_in_viewport()
+    section.get_by_role("button", name="Clear").scroll_into_view_if_needed()
+    expect(verdict).to_be_in_viewport(ratio=1)
+
+
+def test_an_order_outlasts_a_reload_and_links(page, call, steps):
+    """U516, U522"""
+    section, address = enter_steps(page, steps), page.url.partition("#")[0]
+    section.get_by_label("Title").fill("Mine")
+    titles = list_step_titles(section)
+    page.reload()
+    expect(section.get_by_label("Title")).to_have_value("Mine")
+    assert list_step_titles(section) == titles
+
+    job = call("check_switching_order", steps[:1], title="Theirs")
+    page.route("**/v1/switching-orders/*", lambda route: route.fulfill(status=400, json=FAILURE, headers=CORS_HEADERS))
+    page.goto(f"{address}#order={job.id}&tab=orders")
+    expect(section).to_contain_text("The link's order could not be loaded")
+    expect(section.get_by_role("listitem")).to_have_count(0)
+    page.unroute("**/v1/switching-orders/*")
+    page.reload()
+    expect(section.get_by_label("Title")).to_have_value("Theirs")
+    click_button(page, "Return to my order")
+    expect(section.get_by_label("Title")).to_have_value("Mine")
+    assert list_step_titles(section) == titles
+
+    click_button(section, "Check on the displayed version")
+    page.wait_for_url("**order=*")
+    page.reload()
+    expect(section.get_by_role("status")).to_contain_text("simulated on version")
+    expect(page.get_by_role("button", name="Return to my order")).to_have_count(0)
+
+
+def test_repeated_input_and_a_step_too_many_lose_no_step(page, call, steps):
+    """U517"""
+    section = enter_steps(page, [*steps, OrderStep("open_breaker", "third"), OrderStep("open_breaker", "fourth")])
+    first, second, third, fourth = list_step_titles(section)
+    section.get_by_role("button", name="Later").first.focus()
+    page.keyboard.press("Enter")
+    page.keyboard.press("Enter")
+    assert list_step_titles(section) == [second, third, first, fourth]
+    section.get_by_role("button", name="Remove").nth(1).dblclick()
+    assert list_step_titles(section) == [second, first, fourth]
+
+    job = call("check_switching_order", [steps[0]] * 100)
+    page.goto(f"{page.url.partition('#')[0]}#order={job.id}&tab=orders")
+    expect(section.get_by_role("listitem")).to_have_count(100)
+    click_button(select_element(page, steps[1].id), "Add to the order: open")
+    expect(page.locator(".banners")).to_contain_text("an order has at most 100 steps")
+    expect(section.get_by_role("status")).to_contain_text(f"simulated on version {job.version}")
+
+
+def test_a_displayed_name_can_be_searched_for_and_entered_as_a_step(page, call, system, steps):
+    """U520"""
+    switch, model = find_bay().breaker, call("get_model")
+    alarm_name = list_display_names(model, "breaker")[model.breakers.id.index(get_switch_id(switch))]
+    for query in (alarm_name, system.grid.branches.name[switch].decode()):
+        inspector = select_element(page, query)
+        expect(get_section(inspector, "Position")).to_contain_text("CLOSED")
+        name = inspector.get_by_role("heading", level=2).inner_text()
+        inspector.get_by_label("Close", exact=True).click()
+    section = enter_steps(page, [OrderStep("open_breaker", name)])
+    click_button(section, "Check on the displayed version")
+    expect(section.get_by_role("status")).to_contain_text("The order fails at step 1")
+
+
+def test_a_verdict_follows_the_grid_after_the_loss_of_its_api_node(page, field, supervisor, steps):
+    section, name = check_passing_order(page, steps), supervisor.config.get_nodes("api")[0].name
+    supervisor.kill_node(name, restart=False)
+    try:
+        field.open_branches([find_bay().coupler])
+        expect(section.get_by_role("status")).to_contain_text("That may no longer hold")
+        expect(section).to_contain_text(get_switch_id(find_bay().coupler))
+    finally:
+        supervisor.start_node(name)
+        supervisor.wait_until_ready()

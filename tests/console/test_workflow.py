@@ -176,6 +176,7 @@ def test_trend_has_a_band_and_a_gap_and_exports(page, field, system):
         return trend.locator(".band").count() >= 2
 
     wait_until(has_gap)
+    freeze_version(page, lambda: True)  # An export ends at the displayed version, which must be the same for both.
     tables = []
     for name, read_table in (("CSV", pyarrow.csv.read_csv), ("Parquet", pyarrow.parquet.read_table)):
         with page.expect_download() as download:

@@ -20,8 +20,12 @@ async function loadHistory(
     const known = await api.getJson<{ as_of: string }>(`/v1/versions/${knownVersion}`);
     timeUs = 1000 * Math.min(requestedTimeMs, Date.parse(known.as_of));
   }
-  const encoded = await fetchPastState(api, timeUs, knownVersion);
-  return { encoded, mode: { kind: "history", shownVersion, baseline: shown, requestedTimeMs } };
+  // What happened between the shown version's as-of time and `timeUs` is no revision of that version.
+  const [encoded, revision] = await Promise.all([
+    fetchPastState(api, timeUs, knownVersion),
+    timeUs === shown.header.as_of_us ? undefined : fetchPastState(api, shown.header.as_of_us, knownVersion),
+  ]);
+  return { encoded, mode: { kind: "history", shownVersion, baseline: shown, revision, requestedTimeMs } };
 }
 
 export function showHistory(store: Store, shownVersion: number, knownVersion = shownVersion, timeMs?: number): void {

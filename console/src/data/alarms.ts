@@ -78,11 +78,11 @@ export function needsAcknowledgement({ state }: Alarm): boolean {
   return state === "unacknowledged" || state === "returned";
 }
 
-/** Active alarms come first, so the first of a group gives both its mark and its position. */
+/** An alarm that has ended is listed only until it is seen, so it keeps the rank of its priority. */
 function compareUrgency(left: Alarm, right: Alarm): number {
   return (
-    Number(left.ended_at !== null) - Number(right.ended_at !== null) ||
     PRIORITY_RANKS[left.priority] - PRIORITY_RANKS[right.priority] ||
+    Number(left.ended_at !== null) - Number(right.ended_at !== null) ||
     Number(needsAcknowledgement(right)) - Number(needsAcknowledgement(left)) ||
     right.annunciated_revision - left.annunciated_revision ||
     left.id - right.id

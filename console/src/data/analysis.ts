@@ -2,7 +2,17 @@
 
 import { computeLoadingBound } from "./loadings";
 import type { ElementRef, Geometry } from "./model";
-import { type Analog, BranchColumn, BusColumn, Flag, getAnalog, type GridState, Label, LABEL_NAMES } from "./state";
+import {
+  type Analog,
+  BranchColumn,
+  type Breaker,
+  BusColumn,
+  Flag,
+  getAnalog,
+  type GridState,
+  Label,
+  LABEL_NAMES,
+} from "./state";
 
 /** The ranking rule is that of gridtwin.api.reports: at least 5% probable, by the excess less two sigma. */
 const MIN_VIOLATION_SCORE = -1.645;
@@ -33,6 +43,7 @@ export interface Difference {
   column: number;
   /** For a breaker, `value` is the position. */
   before: Analog;
+  after: Analog;
   rank: number;
 }
 
@@ -110,11 +121,24 @@ export function findDifferences(before: GridState, after: GridState, geometry: G
   const differences: Difference[] = [];
   geometry.endBreaker.forEach((index, end) => {
     if (index < 0 || before.breakers.position[index] === after.breakers.position[index]) return;
-    const { position, label, flags, reason, lastReportPosition } = before.getBreaker(index, 0);
-    const hasOperated = ![0, position || lastReportPosition].includes(after.breakers.position[index]);
+    const [earlier, later] = [before.getBreaker(index, 0), after.getBreaker(index, 0)];
+    const hasOperated = ![0, earlier.position || earlier.lastReportPosition].includes(later.position);
     const rank = hasOperated ? Number.MAX_VALUE : 1;
-    const analog = { value: position, sigma: 0, label, flags, reason };
-    differences.push({ element: { kind: "breaker", index }, end, column: 0, before: analog, rank });
+    const convert = ({ position, label, flags, reason }: Breaker) => ({
+      value: position,
+      sigma: 0,
+      label,
+      flags,
+      reason,
+    });
+    differences.push({
+      element: { kind: "breaker", index },
+      end,
+      column: 0,
+      before: convert(earlier),
+      after: convert(later),
+      rank,
+    });
   });
   for (const [kind, table] of [
     ["branch", "branches"],
@@ -123,12 +147,15 @@ export function findDifferences(before: GridState, after: GridState, geometry: G
     for (let index = 0; index < after[table].rowCount; index++) {
       let largest: Difference | undefined;
       for (const [column, resolution] of COMPARED_COLUMNS[kind]) {
-        const analog = getAnalog(before[table], index, column);
-        const rank = rankChange(analog, getAnalog(after[table], index, column), resolution);
+        const [earlier, later] = [getAnalog(before[table], index, column), getAnalog(after[table], index, column)];
+        const rank = rankChange(earlier, later, resolution);
         const end = kind === "branch" ? 2 * index : undefined;
-        if (rank > (largest?.rank ?? 0)) largest = { element: { kind, index }, end, column, before: analog, rank };
+        if (rank > (largest?.rank ?? 0))
+          largest = { element: { kind, index }, end, column, before: earlier, after: later, rank };
       }
-      if (largest) differences.push(largest);
+      const isInsideBay = kind === "branch" ? geometry.isSwitch[index] : !geometry.isBusbar[index];
+      // These mostly repeat the values of lines and busbars, so they follow everything else, in the same order.
+      if (largest) differences.push(isInsideBay ? { ...largest, rank: -1 / largest.rank } : largest);
     }
   }
   return differences.sort((left, right) => right.rank - left.rank);

@@ -13,6 +13,8 @@ export interface Contingency {
   id: number;
   finding: Finding | null;
   lost_load_mw: number;
+  /** Orders the rows that have the same `finding`. */
+  severity: number;
   violations: { kind: string; element_id: number; value: number }[];
   violation_count: number;
   has_assumed_inputs: boolean;

@@ -12,9 +12,15 @@ export interface SetupRequest {
   geometry: Geometry;
 }
 
+/** Two states of one instant and model: as it was shown, and as it is known later. */
+export interface Comparison {
+  baseline: EncodedVersion;
+  /** Undefined if that is the decoded state itself. */
+  revision?: EncodedVersion;
+}
+
 export interface DecodeOptions {
-  /** The version, of the same model, with which a revised past is compared. */
-  baseline?: EncodedVersion;
+  comparison?: Comparison;
   simulated?: SimulatedChanges;
   /** The number of items of each ranked list to return. */
   listLength: number;

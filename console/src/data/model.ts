@@ -190,6 +190,17 @@ export class GridModel {
     return this.document.branches.switch_kind?.[branch] ?? SwitchKind.none;
   }
 
+  listBranchBreakers(branch: number): number[] {
+    return [0, 1].map((side) => this.geometry.endBreaker[2 * branch + side]).filter((breaker) => breaker >= 0);
+  }
+
+  /** Returns the element that has the position: for the branch of a switch its breaker, and otherwise `element`. */
+  resolveSwitch(element: ElementRef): ElementRef {
+    const isSwitch = element.kind === "branch" && this.getSwitchKind(element.index);
+    const [index] = isSwitch ? this.listBranchBreakers(element.index) : [];
+    return index === undefined ? element : { kind: "breaker", index };
+  }
+
   getSwitchEnds(bus: number): number[] {
     return this.busEnds.get(bus).filter((end) => this.getSwitchKind(end >> 1));
   }
@@ -240,7 +251,9 @@ export class GridModel {
     return findArea(this.geometry.busStart, this.getHomeBus(element));
   }
 
-  getName({ kind, index }: ElementRef): string {
+  /** A switch's name starts with its substation's. */
+  getName(element: ElementRef): string {
+    const { kind, index } = this.resolveSwitch(element);
     return kind === "area"
       ? `Area ${index}`
       : kind === "breaker"
@@ -251,6 +264,13 @@ export class GridModel {
   getNames(kind: ElementKind): string[] {
     if (!this.names.has(kind)) this.names.set(kind, this.createNames(kind));
     return this.names.get(kind)!;
+  }
+
+  /** Returns the names of gridtwin.protocol.names, by which alarms call breakers. Those of switches differ from ours. */
+  listAlarmBreakerNames(): string[] {
+    return this.document.breakers.branch_index.map((branch, breaker) =>
+      this.getSwitchKind(branch) ? this.createBreakerName(breaker, true) : "",
+    );
   }
 
   getKindName({ kind, index }: ElementRef): string {
@@ -312,10 +332,10 @@ export class GridModel {
     return kind === "breaker" ? breakers.id.map((_, row) => this.createBreakerName(row)) : gateway_ids;
   }
 
-  private createBreakerName(breaker: number): string {
+  private createBreakerName(breaker: number, isNamedByBus = false): string {
     const { buses, branches, breakers } = this.document;
     const [branch, bus] = [breakers.branch_index[breaker], this.geometry.endBus[this.getBreakerEnd(breaker)]];
-    const isUnique = branches.kind[branch] === BranchKind.line || this.getSwitchKind(branch);
+    const isUnique = !isNamedByBus && (branches.kind[branch] === BranchKind.line || this.getSwitchKind(branch));
     const home = isUnique ? this.getNames("substation")[buses.substation_index[bus]] : this.getNames("bus")[bus];
     return `${home}: ${this.getNames("branch")[branch]}`;
   }

@@ -93,17 +93,26 @@ function addMatches({ kind, text, starts }: Column, needle: string, ranks: Eleme
   }
 }
 
+function findByAlarmName(model: GridModel, needle: string): ElementRef[] {
+  const names = model.listAlarmBreakerNames();
+  return names.flatMap((name, index) => (normalize(name) === needle ? [{ kind: "breaker", index } as const] : []));
+}
+
 export function searchElements(model: GridModel, query: string): SearchResult {
   const needle = normalize(query).replaceAll(SEPARATOR, " ").trim();
   if (!needle) return { elements: [], exactCount: 0 };
   while (extendIndex(model));
-  const ranks: ElementRef[][] = [findById(model, query), [], []];
+  const idMatches = findById(model, query);
+  const ranks: ElementRef[][] = [[...idMatches], [], []];
   for (const column of columnsByModel.get(model)!) {
     for (const text of column.kind === "branch" ? [needle, ...listReversals(needle)] : [needle])
       addMatches(column, text, ranks);
   }
+  if (!ranks.flat().length && needle.includes(": ")) ranks[0].push(...findByAlarmName(model, needle));
   const seen: Partial<Record<ElementKind, Set<number>>> = {};
   const isNew = ({ kind, index }: ElementRef) => !(seen[kind] ??= new Set()).has(index) && seen[kind].add(index);
-  const [exact, ...others] = ranks.map((elements) => elements.filter(isNew));
+  const [exact, ...others] = ranks.map((elements) =>
+    elements.map((element) => (idMatches.includes(element) ? element : model.resolveSwitch(element))).filter(isNew),
+  );
   return { elements: exact.concat(...others), exactCount: exact.length };
 }

@@ -1,5 +1,6 @@
 /** What-if jobs, and what each step of a result changes. */
 
+import { findEndBay } from "./bays";
 import type { ElementKind, GridModel } from "./model";
 import type { SimulatedChanges } from "./simulatedState";
 import { BranchColumn, Position } from "./state";
@@ -120,6 +121,31 @@ export function hasSameTarget(left: Action, right: Action): boolean {
   return left.id === right.id && left.type.split("_")[1] === right.type.split("_")[1];
 }
 
+/** Returns `actions` with the IDs of the model `to`, without those whose elements it lacks. */
+export function translateActions(actions: Action[], from: GridModel, to: GridModel): Action[] {
+  if (from === to) return actions;
+  return actions.flatMap((action) => {
+    if (action.type === "lose_generator") {
+      const id = to.translateGeneratorId(from, Number(action.id));
+      return id === undefined ? [] : [{ ...action, id }];
+    }
+    if (action.type !== "lose_branch" && action.type !== "lose_substation") return [action];
+    const source = from.findElement(action.type === "lose_branch" ? "branch" : "substation", action.id);
+    const element = source && to.translateElement(from, source);
+    return element ? [{ ...action, id: Number(to.getId(element)) }] : [];
+  });
+}
+
+/** Counts the busbars that had supply in the version and have none at the end. The result counts every node. */
+export function countLostBusbars({ model, outages }: Simulation): number {
+  const lossCounts = new Map<number, number>();
+  for (const { buses, restoredBuses } of outages) {
+    for (const bus of buses) lossCounts.set(bus, (lossCounts.get(bus) ?? 0) + 1);
+    for (const bus of restoredBuses) lossCounts.set(bus, (lossCounts.get(bus) ?? 0) - 1);
+  }
+  return [...lossCounts].filter(([bus, count]) => count > 0 && model.geometry.isBusbar[bus]).length;
+}
+
 export function createSimulation(model: GridModel, job: Job, result: Result): Simulation {
   const outages = result.steps.map((step) => ({
     branches: findRows(model, "branch", step.opened_branch_ids),
@@ -151,6 +177,21 @@ function listEndPositions({ model, job, outages }: Simulation, stepCount: number
   ];
 }
 
+/**
+ * The simulation disconnects a branch at its terminals, which equals the opening of a dedicated bay's breaker. The
+ * breakers of a ring stay as they are, because its flows still pass through them.
+ */
+function openDedicatedBays(model: GridModel, changes: SimulatedChanges): void {
+  const positions = new Map(changes.endPositions);
+  for (const [end, position] of positions) {
+    const bay = position === Position.open ? findEndBay(model, end) : undefined;
+    if (!bay?.isDedicated || positions.get(end ^ 1) !== Position.open) continue;
+    const [isolator] = bay.isolators;
+    changes.endPositions.push([2 * isolator, Position.open], [2 * isolator + 1, Position.open]);
+    changes.lostBuses.push(...bay.nodes);
+  }
+}
+
 /** Returns what the first `stepCount` steps change. A result has flows and voltages only for its last step. */
 export function collectChanges(simulation: Simulation, stepCount: number): SimulatedChanges | undefined {
   const { model, result } = simulation;
@@ -166,6 +207,7 @@ export function collectChanges(simulation: Simulation, stepCount: number): Simul
     branchValues: [],
     voltages: [],
   };
+  openDedicatedBays(model, changes);
   if (!changes.hasFlows) return changes;
   for (const flow of result.flow_changes) {
     const [branch] = findRows(model, "branch", [flow.branch_id]);

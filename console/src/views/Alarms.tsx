@@ -231,9 +231,9 @@ function AlarmMembers({ store, alarms }: { store: Store; alarms: Alarm[] }) {
 
 function GroupRow({ store, group: { alarms } }: { store: Store; group: AlarmGroup }) {
   const [isOpen, setIsOpen] = useState(false);
-  const [first] = alarms;
-  if (alarms.length === 1) return <AlarmRow key={first.id} store={store} alarm={first} />;
   const active = alarms.filter((alarm) => !alarm.ended_at);
+  const first = active[0] ?? alarms[0];
+  if (alarms.length === 1) return <AlarmRow key={first.id} store={store} alarm={first} />;
   const unknownCount = active.filter((alarm) => alarm.is_unknown).length;
   const ended = alarms.filter((alarm) => alarm.ended_at);
   const isEndedWorse = ended.length > 0 && PRIORITY_RANKS[ended[0].priority] < PRIORITY_RANKS[first.priority];
@@ -250,7 +250,7 @@ function GroupRow({ store, group: { alarms } }: { store: Store; group: AlarmGrou
   return (
     <div role="listitem">
       <div class={`alarm-row ${unacknowledgedCount ? "unacknowledged" : first.state}`}>
-        <PriorityMark alarm={first} />
+        <PriorityMark alarm={unacknowledgedCount && active.length ? { ...first, state: "unacknowledged" } : first} />
         <button type="button" class="alarm-text" aria-expanded={isOpen} onClick={() => setIsOpen(!isOpen)}>
           <span class="alarm-title" title={first.cause}>{`${isOpen ? "▾" : "▸"} ${first.cause}`}</span>
           <span>{describeMembers(alarms)}</span>

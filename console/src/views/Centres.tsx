@@ -22,7 +22,10 @@ export function CentreField({ store: { centres } }: { store: Store }) {
 }
 
 /** The page's own centre may be gone, and then the page cannot be loaded from it again. */
-function reopenAtCentre({ api }: Store): void {
+function reopenAtCentre({ api, orders, whatIfActions, overrideDrafts }: Store): void {
+  // The browser's storage does not follow the page to another origin.
+  const hasDraft = orders.hasDraft || whatIfActions.length > 0 || overrideDrafts.size > 0;
+  if (hasDraft && !confirm("What you are writing will be lost if you reload from the other centre. Reload?")) return;
   location.assign(`${api.preferredUrl}/#token=${api.session.credential}&${location.hash.slice(1)}`);
 }
 

@@ -3,10 +3,11 @@
 import { useState } from "preact/hooks";
 import { runWhatIf } from "../actions/whatIf";
 import { type Contingency, fetchContingencies, MAX_ROW_COUNT, type ModelledRun } from "../data/contingencies";
-import type { GridModel } from "../data/model";
-import { formatCount, formatDuration, formatNumber } from "../format";
+import type { ElementRef, GridModel } from "../data/model";
+import { addElementNames } from "../data/serverTexts";
+import { formatCode, formatCount, formatDuration, formatNumber } from "../format";
 import type { Store } from "../store";
-import { Note, Section, type ViewProps } from "./common";
+import { Note, Row, Section, type ViewProps } from "./common";
 import { growLimit, HeldOrder, More } from "./lists";
 import { LoadedContent, useLoaded } from "./loading";
 
@@ -36,37 +37,95 @@ function describeFinding(
     .join(", ");
 }
 
+/** Returns the branch, or the generator's bus, in the run's model. */
+function findOutageElement(model: GridModel, { kind, id }: Contingency): ElementRef | undefined {
+  const { generators } = model.document;
+  return kind === "branch"
+    ? model.findElement(kind, id)
+    : { kind: "bus", index: generators.bus_index[generators.id.indexOf(id)] };
+}
+
+function OutageDetails({ store, model, row }: { store: Store; model: GridModel; row: Contingency }) {
+  const translate = (element?: ElementRef) => element && store.model.translateElement(model, element);
+  const omittedCount = row.violation_count - row.violations.length;
+  return (
+    <div class="stack alarm-members">
+      <Row
+        store={store}
+        element={translate(findOutageElement(model, row))}
+        title={getName(model, row.kind, row.id)}
+        detail="the element that is lost"
+      />
+      {row.violations.map(({ kind, element_id, value }) => {
+        const [elementKind, unit] = kind === "overload" ? (["branch", "%"] as const) : (["bus", "pu"] as const);
+        return (
+          <Row
+            store={store}
+            element={translate(model.findElement(elementKind, element_id))}
+            title={getName(model, elementKind, element_id)}
+            detail={formatCode(kind)}
+          >
+            {`${formatNumber(value, unit)} ${unit}`}
+            <small>simulated</small>
+          </Row>
+        );
+      })}
+      {omittedCount > 0 && (
+        <Note>{`The analysis does not keep the ${formatCount(omittedCount)} milder violations.`}</Note>
+      )}
+    </div>
+  );
+}
+
 function OutageRow({ store, run, row }: { store: Store; run: ModelledRun; row: Contingency }) {
+  const [isExpanded, setIsExpanded] = useState(false);
   const model = run.model!;
   const open = () => {
-    if (store.canOperate) {
-      store.update({ tab: "whatif", whatIfActions: [] });
-      runWhatIf(store, run.version, "ac", [{ type: `lose_${row.kind}`, id: row.id }]);
-      return;
-    }
-    const { generators } = model.document;
-    const bus = { kind: "bus" as const, index: generators.bus_index[generators.id.indexOf(row.id)] };
-    const element = store.model.translateElement(
-      model,
-      model.findElement("branch", row.kind === "branch" ? row.id : "") ?? bus,
-    );
+    const outage = findOutageElement(model, row);
+    const element = outage && store.model.translateElement(model, outage);
     if (element) store.reveal(element);
+    if (!store.canOperate) return;
+    store.update({ tab: "whatif" });
+    runWhatIf(store, run.version, "ac", [{ type: `lose_${row.kind}`, id: row.id }]);
   };
   const [name, finding] = [getName(model, row.kind, row.id), describeFinding(model, row)];
   return (
-    <button type="button" class="row" title={`If ${name} is lost: ${finding}`} onClick={open}>
-      <span class="row-text">
-        <span class="row-title">
-          <span>{name}</span>
-        </span>
-        <span class="row-detail">{finding}</span>
-      </span>
-      <span class="row-end">
-        {row.is_new && <span class="tag warning">new</span>}
-        <small>{row.has_assumed_inputs ? "assumed inputs" : "simulated"}</small>
-      </span>
-    </button>
+    <>
+      <div class="item outage">
+        <button type="button" class="row" title={`If ${name} is lost: ${finding}`} onClick={open}>
+          <span class="row-text">
+            <span class="row-title">
+              <span>{name}</span>
+            </span>
+            <span class="row-detail">{finding}</span>
+          </span>
+          <span class="row-end">
+            {row.is_new && <span class="tag warning">new</span>}
+            <small>{row.has_assumed_inputs ? "assumed inputs" : "simulated"}</small>
+          </span>
+        </button>
+        <button
+          type="button"
+          class="small"
+          aria-label={`Details of ${name}`}
+          aria-expanded={isExpanded}
+          onClick={() => setIsExpanded(!isExpanded)}
+        >
+          {isExpanded ? "▾" : "▸"}
+        </button>
+      </div>
+      {isExpanded && <OutageDetails store={store} model={model} row={row} />}
+    </>
   );
+}
+
+/** `rows` start with the worst finding, its new rows first, so an older and worse one may not have been loaded. */
+function describeWorstOutage(run: ModelledRun, rows: Contingency[]): string {
+  const peers = rows.filter(({ finding }) => finding === rows[0].finding);
+  const worst = peers.reduce((left, right) => (right.severity > left.severity ? right : left));
+  const isCertain = peers.some(({ is_new }) => !is_new) || peers.length === run.finding_counts[worst.finding!];
+  const name = getName(run.model!, worst.kind, worst.id);
+  return `The worst${isCertain ? "" : " of those listed"} is the loss of ${name}: ${describeFinding(run.model!, worst)}.`;
 }
 
 function countFindings(run: ModelledRun): number {
@@ -135,8 +194,17 @@ export function ContingencyPanel({ store }: ViewProps) {
                     {describeVerdict(finished)}
                   </p>
                   {finished.warnings.map((warning) => (
-                    <p class="callout warning">{warning}</p>
+                    <p class="callout warning">{finished.model ? addElementNames(finished.model, warning) : warning}</p>
                   ))}
+                  {rows.length > 0 && (
+                    <>
+                      <p>{describeWorstOutage(finished, rows)}</p>
+                      <Note>
+                        In order: no solution, beyond a limit, within an emergency rating, lost load. In each, new rows
+                        come first, then the most severe.
+                      </Note>
+                    </>
+                  )}
                   <OutageList store={store} run={finished} rows={rows} />
                   {limit < MAX_ROW_COUNT && (
                     <More count={countFindings(finished)} shownCount={rows.length} onClick={showMore} />

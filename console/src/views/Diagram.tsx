@@ -105,14 +105,27 @@ function Conductor({ branch, path, ...view }: ViewProps & { branch: number; path
   const [from, to] = [BranchColumn.pFrom, BranchColumn.pTo].map((column) => getAnalog(state.branches, branch, column));
   const { model, ageS } = view.store;
   const isOverloaded = isBranchOverloaded(state, model.geometry, branch);
-  const breakers = [0, 1].map((side) => model.geometry.endBreaker[2 * branch + side]).filter((breaker) => breaker >= 0);
-  const hasUnknownBreaker = breakers.some((breaker) => !state.isBreakerKnown(breaker, ageS));
+  const ends = [2 * branch, 2 * branch + 1];
+  const isTripped = ends.every((end) => view.picture.openedEnds.has(end));
+  const isDead = ends.every((end) => state.isDeEnergized(model.geometry.endBus[end]));
+  const hasUnknownBreaker = model.listBranchBreakers(branch).some((breaker) => !state.isBreakerKnown(breaker, ageS));
   const isUnknown =
     (hasUnknownBreaker && !isOverloaded) || (from.label === Label.unknown && to.label === Label.unknown);
+  const appearance = isTripped
+    ? "dead simulated"
+    : isDead
+      ? "dead"
+      : isUnknown
+        ? "unknown"
+        : isOverloaded
+          ? "alarm"
+          : "";
+  const description = isTripped ? "out of service, simulated" : isDead ? "de-energized" : undefined;
   return (
-    <Target {...view} element={{ kind: "branch", index: branch }}>
+    <Target {...view} element={{ kind: "branch", index: branch }} description={description}>
       <path d={path} class="halo" />
-      <path d={path} class={`conductor ${isUnknown ? "unknown" : isOverloaded ? "alarm" : ""}`} />
+      <path d={path} class={`conductor ${appearance}`} />
+      {(isTripped || isDead) && <path d={path} class="conductor hollow" />}
     </Target>
   );
 }
@@ -139,8 +152,10 @@ function EndSymbol({ end, ...view }: ViewProps & { end: number }) {
   const { store, picture } = view;
   const { model } = store;
   const index = model.geometry.endBreaker[end];
-  if (index < 0)
-    return isUnsensedEndOpen(picture.state, model.geometry, end) && <path d="M-7 -5h14M-7 5h14" class="conductor" />;
+  if (index < 0) {
+    const isOpen = picture.openedEnds.has(end) || isUnsensedEndOpen(picture.state, model.geometry, end);
+    return isOpen && <path d="M-7 -5h14M-7 5h14" class="conductor" />;
+  }
   const [breaker, element] = [picture.state.getBreaker(index, store.ageS), { kind: "breaker", index } as const];
   const isNormallyClosed = model.geometry.isEndClosedInModel[end] && model.geometry.isEndClosedInModel[end ^ 1];
   const assumption = breaker.reason === REASON_ASSUMED && (isNormallyClosed ? "closed" : "open");
@@ -348,7 +363,22 @@ export function Diagram({ substation, ...view }: ViewProps & { substation: numbe
   const [chosenScale, setChosenScale] = useState<number>();
   const fittedScale = Math.min(frameSize[0] / width, frameSize[1] / height, MAX_FITTED_SCALE);
   const scale = Math.max(fittedScale, chosenScale ?? READABLE_SCALE);
-  const zoomBy = (factor: number) => setChosenScale(Math.min(scale * factor, MAX_SCALE));
+  /** The scroll position that last centred the selection. Any other is the operator's pan. */
+  const centredScroll = useRef("");
+  /** After a pan: the point at the frame's centre before a zoom, in fractions of the diagram's size. */
+  const zoomCentre = useRef<number[] | undefined>(undefined);
+  const zoomBy = (factor: number) => {
+    const { scrollLeft, scrollTop, clientWidth, clientHeight, scrollWidth, scrollHeight } = frame.current!;
+    const nextScale = Math.max(fittedScale, Math.min(scale * factor, MAX_SCALE));
+    if (nextScale === scale) return;
+    if (centredScroll.current !== `${scrollLeft} ${scrollTop}`) {
+      zoomCentre.current = [
+        (scrollLeft + clientWidth / 2) / scrollWidth,
+        (scrollTop + clientHeight / 2) / scrollHeight,
+      ];
+    }
+    setChosenScale(nextScale);
+  };
   useLayoutEffect(() => {
     // The offset size includes the scroll bars, which come and go with the zoom.
     const observer = new ResizeObserver(() =>
@@ -365,8 +395,15 @@ export function Diagram({ substation, ...view }: ViewProps & { substation: numbe
     shownSubstation.current = substation;
   }, [substation]);
   useLayoutEffect(() => {
+    if (zoomCentre.current) {
+      const [[x, y], { clientWidth, clientHeight, scrollWidth, scrollHeight }] = [zoomCentre.current, frame.current!];
+      zoomCentre.current = undefined;
+      frame.current!.scrollTo(x * scrollWidth - clientWidth / 2, y * scrollHeight - clientHeight / 2);
+      return;
+    }
     const target = frame.current!.querySelector(".target.selected") ?? frame.current!.querySelector("text.name");
     target?.scrollIntoView({ block: "center", inline: "center" });
+    centredScroll.current = `${frame.current!.scrollLeft} ${frame.current!.scrollTop}`;
   }, [store.focus, substation, scale, ...frameSize]);
   const hasSwitches = levels.some((level) => level.switches.length);
   const area = model.getArea(element);
@@ -436,7 +473,6 @@ export function Diagram({ substation, ...view }: ViewProps & { substation: numbe
           <>
             <BreakerKey position={Position.closed} label={Label.observed} title="Disconnector" isDisconnector />
             <li>NC, NO: assumed normally closed or open</li>
-            <li>Hollow line: de-energized</li>
             <li>Lines join only at a dot</li>
           </>
         )}
@@ -451,6 +487,7 @@ export function Diagram({ substation, ...view }: ViewProps & { substation: numbe
         <li>● observed value</li>
         <li>○ inferred value</li>
         <li>† rests on one sensor</li>
+        <li>Hollow line: de-energized</li>
         <li>Dashed line: flows or a breaker unknown</li>
         {view.picture.stepCount > 0 && <li>◆ and green: simulated</li>}
         <li>Positive flows leave the busbar; a positive injection feeds it</li>

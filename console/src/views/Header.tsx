@@ -1,15 +1,15 @@
 /** The bar and banners that say whether to trust the screen. */
 
-import { getJobPath, type Job } from "../data/simulation";
+import { addElementNames, hasChangeWarning } from "../data/serverTexts";
+import { getJobPath, type Simulation } from "../data/simulation";
 import { STALE_AFTER_S } from "../data/update";
 import { formatClock, formatCount, formatDateTime, formatDuration } from "../format";
 import type { Store } from "../store";
 import { CentreBanners, CentreField } from "./Centres";
-import type { ViewProps } from "./common";
-import { LoadError, useLoaded } from "./loading";
+import { ignoreRepeatedClick, type ViewProps } from "./common";
+import { LoadError, useJobWarnings } from "./loading";
 import { Search } from "./Search";
 
-const WARNING_POLL_INTERVAL_MS = 3000;
 const MAX_NAMED_AREAS = 12;
 
 export function getStatus(store: Store): keyof typeof STATUS_TEXTS {
@@ -106,12 +106,13 @@ function AreaBanner(props: { store: Store; areas: number[]; state: string; suffi
 }
 
 /** What has happened since a what-if's version, which keeps changing while its result is on the screen. */
-function SimulationWarnings({ store, job }: { store: Store; job: Job }) {
-  const loaded = useLoaded(job.id, () => store.api.getJson<Job>(getJobPath(job.id)), WARNING_POLL_INTERVAL_MS);
-  const { warnings } = loaded.value ?? job;
+function SimulationWarnings({ store, simulation: { job, model } }: { store: Store; simulation: Simulation }) {
+  const loaded = useJobWarnings(store, getJobPath(job.id));
+  const warnings = loaded.value ?? job.warnings;
+  const text = warnings.map((warning) => addElementNames(model, warning)).join(" ");
   return (
-    <div class={warnings.some((text) => text.includes("topology")) ? "banner failure" : "banner"} role="status">
-      <span>{warnings.join(" ") || "No breaker is known to have operated since the version."}</span>
+    <div class={hasChangeWarning(warnings) ? "banner failure" : "banner"} role="status">
+      <span>{text || "No breaker is known to have operated since the version."}</span>
       <LoadError loaded={loaded} subject="This check" />
     </div>
   );
@@ -210,6 +211,27 @@ function DraftBanners({ store }: { store: Store }) {
   );
 }
 
+function ReplacedOrderBanners({ store }: { store: Store }) {
+  return store.orders.replacedDrafts.map((draft) => {
+    const { title, steps } = draft.order;
+    const restore = () => {
+      store.orders.restoreDraft(draft);
+      store.update({ tab: "orders" });
+    };
+    return (
+      <div class="banner" role="status" onClickCapture={ignoreRepeatedClick}>
+        <span>{`A link has replaced your order${title && ` “${title}”`} of ${steps.length} ${steps.length === 1 ? "step" : "steps"}. It is kept.`}</span>
+        <button type="button" onClick={restore}>
+          Return to my order
+        </button>
+        <button type="button" onClick={() => store.orders.discardDraft(draft)}>
+          Discard
+        </button>
+      </div>
+    );
+  });
+}
+
 export function Banners({ store }: { store: Store }) {
   return (
     <div class="banners">
@@ -217,8 +239,9 @@ export function Banners({ store }: { store: Store }) {
       {store.picture && <TrustBanners store={store} picture={store.picture} />}
       <CentreBanners store={store} />
       <DraftBanners store={store} />
+      <ReplacedOrderBanners store={store} />
       {store.picture?.mode.kind === "simulation" && (
-        <SimulationWarnings store={store} job={store.picture.mode.simulation.job} />
+        <SimulationWarnings store={store} simulation={store.picture.mode.simulation} />
       )}
       {store.loading && (
         <div class="banner" role="status">
@@ -236,6 +259,11 @@ export function Banners({ store }: { store: Store }) {
       {store.error && (
         <div class="banner failure" role="alert">
           <span>{store.error}</span>
+          {store.retryLoad && (
+            <button type="button" onClick={store.retryLoad}>
+              Try again
+            </button>
+          )}
           <button type="button" onClick={() => store.update({ error: undefined })}>
             Dismiss
           </button>

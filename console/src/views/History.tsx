@@ -3,8 +3,9 @@
 import { useEffect, useLayoutEffect, useState } from "preact/hooks";
 import type { Difference } from "../data/analysis";
 import { showHistory, showTime } from "../actions/history";
-import { type Analog, BranchColumn, BusColumn, getAnalog, Label, LABEL_NAMES } from "../data/state";
-import { formatNumber, type Unit } from "../format";
+import { type Analog, BranchColumn, BusColumn, Label, LABEL_NAMES } from "../data/state";
+import { formatDateTime, formatNumber, type Unit } from "../format";
+import { getComparison } from "../store";
 import { describePosition, Marker, Note, Row, Section, type ViewProps } from "./common";
 import { MoreRanked } from "./lists";
 
@@ -81,20 +82,15 @@ function VersionSlider(props: {
 
 function DifferenceRow({
   store,
-  picture: { state },
-  difference: { element, column, before },
+  difference: { element, column, before, after },
 }: ViewProps & { difference: Difference }) {
-  const { kind, index } = element;
+  const { kind } = element;
   const describe = ({ value, label }: Pick<Analog, "value" | "label">) => {
     if (label === Label.unknown) return "unknown";
     if (kind === "breaker") return describePosition(value);
     const [name, unit] = (kind === "bus" ? BUS_QUANTITIES : BRANCH_QUANTITIES)[column];
     return `${name}${formatNumber(value, unit)} ${unit}`;
   };
-  const after =
-    kind === "breaker"
-      ? { value: state.breakers.position[index], label: state.breakers.label[index] }
-      : getAnalog(kind === "bus" ? state.buses : state.branches, index, column);
   const detail = `was shown as ${describe(before)}${before.label ? `, ${LABEL_NAMES[before.label]}` : ""}`;
   return (
     <Row store={store} element={element} icon={<Marker name="revised" />} detail={detail}>
@@ -130,7 +126,7 @@ export function HistoryPanel(view: ViewProps) {
   const requestedTimeMs = mode.kind === "history" ? mode.requestedTimeMs : undefined;
   const timeMs = requestedTimeMs ?? asOfMs;
   const showKnowledge = (knownVersion: number) => showHistory(store, shownVersion, knownVersion, requestedTimeMs);
-  const isComparable = mode.kind === "history" && mode.baseline?.header.model_hash === header.model_hash;
+  const comparison = getComparison(mode, header);
   const formatTime = () => new Date(timeMs).toISOString().slice(0, 19);
   const [typedTime, setTypedTime] = useState(formatTime);
   useLayoutEffect(() => setTypedTime(formatTime()), [mode.kind !== "live" && timeMs]);
@@ -207,13 +203,16 @@ export function HistoryPanel(view: ViewProps) {
         </Section>
       )}
       {mode.kind === "history" && <ShareLink />}
-      {isRevised && !isComparable && (
+      {isRevised && !comparison && (
         <Section title="Revised since it was shown">
           <Note>The grid model changed after the version that was shown, so the two are not compared.</Note>
         </Section>
       )}
-      {isComparable && (
+      {comparison && (
         <Section title="Revised since it was shown" count={differences.count}>
+          {comparison.revision && (
+            <Note>{`Compared at ${formatDateTime(comparison.baseline.header.as_of_us / 1000, 1)}, the time of the version that was shown.`}</Note>
+          )}
           {differences.items.map((difference) => (
             <DifferenceRow {...view} difference={difference} />
           ))}

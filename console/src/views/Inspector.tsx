@@ -1,5 +1,6 @@
 /** Everything that the displayed version says about the selected element, and what can be done with it. */
 
+import { findEndBay, listSwitchedEnds } from "../data/bays";
 import { type ElementRef, SwitchKind } from "../data/model";
 import { fetchElementSensors, findRejectionReason } from "../data/sensors";
 import {
@@ -24,17 +25,19 @@ import {
   REJECTION_TEXTS,
   type Unit,
 } from "../format";
+import type { Picture } from "../store";
 import {
   AnalogValue,
   BreakerSymbol,
   describePosition,
+  ignoreRepeatedClick,
   LabelBadge,
   Marker,
   Note,
   Section,
   type ViewProps,
 } from "./common";
-import { BusRow, type DetailProps, EndRow } from "./elementRows";
+import { BaySwitchRows, BusRow, type DetailProps, EndRow } from "./elementRows";
 import { GatewayDetails } from "./Gateway";
 import { useLoaded } from "./loading";
 import { CrewReportSection, SensorSection } from "./Overrides";
@@ -150,7 +153,12 @@ function BranchDetails({ index, ...view }: DetailProps) {
       <Section title="Ends">
         {["From", "To"].map((name, side) => {
           const bus: ElementRef = { kind: "bus", index: model.geometry.endBus[2 * index + side] };
-          return <EndRow {...view} index={2 * index + side} title={`${name} ${model.getName(bus)}`} />;
+          return (
+            <>
+              <EndRow {...view} index={2 * index + side} title={`${name} ${model.getName(bus)}`} />
+              <BaySwitchRows {...view} index={2 * index + side} />
+            </>
+          );
         })}
       </Section>
     </>
@@ -165,8 +173,13 @@ function describeConflict(reportedPosition: number, isFlowKnown: boolean, hasFlo
   return `Readings nearby CONTRADICT ${report}. The flows here ${flows}. Check the voltages and the other end below.`;
 }
 
-/** Says whether the flows through a breaker support its position. */
-function judgeFlows(breaker: Breaker, flows: Analog[]): { text: string; isWarning: boolean } {
+function getEndFlows({ state }: Picture, end: number): Analog[] {
+  const columns = end & 1 ? [BranchColumn.pTo, BranchColumn.qTo] : [BranchColumn.pFrom, BranchColumn.qFrom];
+  return columns.map((column) => getAnalog(state.branches, end >> 1, column));
+}
+
+/** Says whether the flows through a breaker support its position. `bayFlows` are those of a branch in series with it. */
+function judgeFlows(breaker: Breaker, flows: Analog[], bayFlows: Analog[]): { text: string; isWarning: boolean } {
   const { position, flags, lastReportPosition } = breaker;
   const isFlowKnown = flows.some((flow) => flow.label !== Label.unknown);
   const hasFlow = flows.some((flow) => Math.abs(flow.value) > FLOW_SIGNIFICANCE * flow.sigma);
@@ -176,7 +189,7 @@ function judgeFlows(breaker: Breaker, flows: Analog[]): { text: string; isWarnin
   if (position !== Position.open && position !== Position.closed) {
     return { text: "The position is not confirmed. Do not infer it from these flows.", isWarning: true };
   }
-  const isMeasured = flows.some((flow) => flow.label === Label.observed);
+  const isMeasured = [...flows, ...bayFlows].some((flow) => flow.label === Label.observed);
   if (position === Position.open) {
     if (hasFlow) return { text: "Power flows, which CONTRADICTS an open breaker.", isWarning: true };
     return isMeasured
@@ -184,12 +197,12 @@ function judgeFlows(breaker: Breaker, flows: Analog[]): { text: string; isWarnin
           text: "The measured flow is zero, which agrees with an open breaker but does not prove it.",
           isWarning: false,
         }
-      : { text: "The zero flow follows from the position. No sensor measures it here.", isWarning: false };
+      : { text: "The zero flow follows from the position, and so does not confirm it.", isWarning: false };
   }
   if (!hasFlow) return { text: "No significant power flows, so the flows do not confirm it.", isWarning: false };
   return isMeasured
     ? { text: "Measured power flows, which agrees with a closed breaker.", isWarning: false }
-    : { text: "The estimated flow agrees with a closed breaker. No sensor measures it here.", isWarning: false };
+    : { text: "The flow is inferred from other readings, and agrees with a closed breaker.", isWarning: false };
 }
 
 /** The evidence does not say why a status is unusable. The rejections of its sensors do. */
@@ -209,9 +222,19 @@ function BreakerDetails({ index, ...view }: DetailProps) {
   const { model } = store;
   const breaker = picture.state.getBreaker(index, store.ageS);
   const end = model.getBreakerEnd(index);
-  const columns = end & 1 ? [BranchColumn.pTo, BranchColumn.qTo] : [BranchColumn.pFrom, BranchColumn.qFrom];
-  const [p, q] = columns.map((column) => getAnalog(picture.state.branches, end >> 1, column));
-  const verdict = judgeFlows(breaker, [p, q]);
+  const isSwitch = model.getSwitchKind(end >> 1) !== SwitchKind.none;
+  const bayEnds = isSwitch ? listSwitchedEnds(model, end >> 1) : [];
+  const seriesEnds = bayEnds.filter((other) => {
+    const { isDedicated, isolators } = findEndBay(model, other)!;
+    return isDedicated && isolators[0] === end >> 1;
+  });
+  const [p, q] = getEndFlows(picture, end);
+  const verdict = judgeFlows(
+    breaker,
+    [p, q],
+    seriesEnds.flatMap((other) => getEndFlows(picture, other)),
+  );
+  const isManual = model.document.breakers.is_manual?.[index];
   const isOverride = (breaker.flags & Flag.override) !== 0;
   const gateway: ElementRef = { kind: "gateway", index: model.document.breakers.gateway_index[index] };
   const isSimulated = breaker.label === Label.simulated;
@@ -256,24 +279,30 @@ function BreakerDetails({ index, ...view }: DetailProps) {
                   : "other sensors"}
           </dd>
           <dt>Sensor</dt>
-          <dd>
-            {`${model.getId({ kind: "breaker", index })} on gateway `}
-            <button type="button" class="link" onClick={() => store.reveal(gateway)}>
-              {model.getName(gateway)}
-            </button>
-          </dd>
-          <dt>Telemetry</dt>
-          <dd>
-            {hasAged ? (
-              "expired"
-            ) : isOverdue ? (
-              "overdue"
-            ) : breaker.evidence === Evidence.unusable ? (
-              <UnusableTelemetry {...view} index={index} />
-            ) : (
-              EVIDENCE_TEXTS[breaker.evidence]
-            )}
-          </dd>
+          {isManual ? (
+            <dd>none: only a crew can report this position</dd>
+          ) : (
+            <>
+              <dd>
+                {`${model.getId({ kind: "breaker", index })} on gateway `}
+                <button type="button" class="link" onClick={() => store.reveal(gateway)}>
+                  {model.getName(gateway)}
+                </button>
+              </dd>
+              <dt>Telemetry</dt>
+              <dd>
+                {hasAged ? (
+                  "expired"
+                ) : isOverdue ? (
+                  "overdue"
+                ) : breaker.evidence === Evidence.unusable ? (
+                  <UnusableTelemetry {...view} index={index} />
+                ) : (
+                  EVIDENCE_TEXTS[breaker.evidence]
+                )}
+              </dd>
+            </>
+          )}
           <dt>Last report</dt>
           <dd>
             {breaker.lastReportTimeMs
@@ -293,9 +322,17 @@ function BreakerDetails({ index, ...view }: DetailProps) {
       </Section>
       <Section title="Either side">
         <BusRow {...view} index={model.geometry.endBus[end]} />
-        <EndRow {...view} index={end ^ 1} title="Other end of the branch" />
+        {!isSwitch && <EndRow {...view} index={end ^ 1} title="Other end of the branch" />}
+        {!isSwitch && <BaySwitchRows {...view} index={end ^ 1} />}
         <BusRow {...view} index={model.geometry.endBus[end ^ 1]} />
       </Section>
+      {bayEnds.map((other) => (
+        <Section title="In the bay of">
+          <EndRow {...view} index={other} title={model.getName({ kind: "branch", index: other >> 1 })} />
+          <EndRow {...view} index={other ^ 1} title="Other end of the branch" />
+          <BaySwitchRows {...view} index={other ^ 1} />
+        </Section>
+      ))}
       <CrewReportSection {...view} breaker={index} />
     </>
   );
@@ -387,7 +424,7 @@ export function Inspector({ element, ...view }: ViewProps & { element: ElementRe
         </p>
       )}
       {(hasValues || kind === "substation") && (
-        <div class="actions">
+        <div class="actions" onClickCapture={ignoreRepeatedClick}>
           {store.diagramSubstation !== substation && (
             <button type="button" onClick={() => store.update({ diagramSubstation: substation })}>
               One-line diagram

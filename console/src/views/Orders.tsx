@@ -1,14 +1,18 @@
 /** Editing a switching order, and the verdict on each of its steps. */
 
-import { useState } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import { findEndBay } from "../data/bays";
 import type { ElementRef, GridModel } from "../data/model";
-import { MAX_STEP_COUNT, type OrderJob, type OrderStep, STEP_TITLES, type StepCheck } from "../data/orders";
-import { formatDuration, formatNumber } from "../format";
+import { MAX_STEP_COUNT, type OrderStep, STEP_TITLES, type StepCheck } from "../data/orders";
+import { searchElements } from "../data/search";
+import { addElementNames } from "../data/serverTexts";
+import { formatNumber } from "../format";
 import type { Store } from "../store";
 import { Note, Section, type ViewProps } from "./common";
 import { ShareLink } from "./History";
 import { List } from "./lists";
 import { useLoaded } from "./loading";
+import { OrderVerdict, useCheckValidity } from "./OrderVerdict";
 import { ViolationRow } from "./WhatIfResult";
 
 const VERDICT_TAGS = { pass: "tag simulated", warning: "tag warning", fail: "tag alarm" };
@@ -19,9 +23,42 @@ const VALUE_TITLES: Partial<Record<OrderStep["type"], string>> = {
 };
 const TYPE_TITLES = { ...STEP_TITLES, open_breaker: "Open switch", close_breaker: "Close switch" };
 
-function findStepElement(model: GridModel, { type, id }: OrderStep): ElementRef | undefined {
-  if (type.endsWith("_breaker")) return model.findElement("breaker", id);
-  return type.endsWith("_branch") || type === "set_tap" ? model.findElement("branch", id) : undefined;
+/** A step keeps its key when it moves, so that the keyboard's focus moves with it. */
+const stepKeys = new WeakMap<OrderStep, number>();
+let stepKeyCount = 0;
+
+function getStepKey(step: OrderStep): number {
+  if (!stepKeys.has(step)) stepKeys.set(step, stepKeyCount++);
+  return stepKeys.get(step)!;
+}
+
+function getTargetKind(type: OrderStep["type"]): "breaker" | "branch" | undefined {
+  if (type.endsWith("_breaker")) return "breaker";
+  return type.endsWith("_branch") || type === "set_tap" ? "branch" : undefined;
+}
+
+function findStepElement(model: GridModel, { type, id }: Pick<OrderStep, "type" | "id">): ElementRef | undefined {
+  const kind = getTargetKind(type);
+  return kind && model.findElement(kind, id);
+}
+
+/** Returns the IDs that `text` may mean. A text that names nothing here is left for the server to resolve. */
+function listTypedIds(model: GridModel, type: OrderStep["type"], text: string): string[] {
+  if (findStepElement(model, { type, id: text })) return [text];
+  const { elements, exactCount } = searchElements(model, text);
+  const matches = elements.slice(0, exactCount).filter(({ kind }) => kind === getTargetKind(type));
+  return matches.length ? matches.map((element) => model.getId(element)) : [text];
+}
+
+/** Returns the breakers that switch `branch`, or none unless one of its ends is in a bay. */
+function listBayBreakers(model: GridModel, branch: number): number[] {
+  const ends = [2 * branch, 2 * branch + 1];
+  const bays = ends.map((end) => findEndBay(model, end));
+  const breakers = ends.flatMap(
+    (end, side) =>
+      bays[side]?.isolators.flatMap((row) => model.listBranchBreakers(row)) ?? model.geometry.endBreaker[end],
+  );
+  return bays.some(Boolean) ? [...new Set(breakers)].filter((breaker) => breaker >= 0) : [];
 }
 
 function describeStep(model: GridModel, step: OrderStep): string {
@@ -33,9 +70,19 @@ function describeStep(model: GridModel, step: OrderStep): string {
     : `${name} to ${VALUE_TITLES[step.type]} ${step.value}`;
 }
 
+/** A branch that ends in bays has no position of its own, so it becomes one step for each of their breakers. */
 function addStep(store: Store, type: OrderStep["type"], id: OrderStep["id"], value: number | null = null): void {
-  store.orders.addStep({ type, id, value, allows_loss: false }, store.model.document.model_hash);
-  store.update({ tab: "orders" });
+  const { model } = store;
+  const step = { type, id, value, allows_loss: false };
+  const branch = type.endsWith("_branch") ? findStepElement(model, step) : undefined;
+  const baySteps = (branch ? listBayBreakers(model, branch.index) : []).map((index): OrderStep => ({
+    ...step,
+    type: type === "open_branch" ? "open_breaker" : "close_breaker",
+    id: model.getId({ kind: "breaker", index }),
+  }));
+  const isAdded = store.orders.addSteps(baySteps.length ? baySteps : [step], model.document.model_hash);
+  const error = `The step was not added: an order has at most ${MAX_STEP_COUNT} steps.`;
+  store.update(isAdded ? { tab: "orders" } : { error });
 }
 
 /** Both directions are offered, since an order may operate one switch twice. */
@@ -55,6 +102,7 @@ export function OrderButtons({ store, element }: { store: Store; element: Elemen
 
 function StepForm({ store }: { store: Store }) {
   const [type, setType] = useState<OrderStep["type"]>("open_breaker");
+  const [problem, setProblem] = useState<string>();
   const valueTitle = VALUE_TITLES[type];
   return (
     <form
@@ -62,7 +110,10 @@ function StepForm({ store }: { store: Store }) {
       onSubmit={(event) => {
         event.preventDefault();
         const form = new FormData(event.currentTarget);
-        addStep(store, type, String(form.get("id")).trim(), valueTitle ? Number(form.get("value")) : null);
+        const ids = listTypedIds(store.model, type, String(form.get("id")).trim());
+        setProblem(ids.length > 1 ? `Several elements have this name. Enter one ID: ${ids.join(", ")}.` : undefined);
+        if (ids.length > 1) return;
+        addStep(store, type, ids[0], valueTitle ? Number(form.get("value")) : null);
         event.currentTarget.querySelectorAll("input").forEach((input) => (input.value = ""));
       }}
     >
@@ -76,7 +127,15 @@ function StepForm({ store }: { store: Store }) {
             <option value={value}>{title}</option>
           ))}
         </select>
-        <input name="id" aria-label="ID" placeholder="ID" size={10} maxLength={256} required autocomplete="off" />
+        <input
+          name="id"
+          aria-label="ID"
+          placeholder="Name or ID"
+          size={10}
+          maxLength={256}
+          required
+          autocomplete="off"
+        />
         {valueTitle && (
           <input
             name="value"
@@ -90,11 +149,12 @@ function StepForm({ store }: { store: Store }) {
         )}
         <button disabled={store.orders.order.steps.length >= MAX_STEP_COUNT}>Add step</button>
       </div>
+      {problem && <Note isError>{problem}</Note>}
     </form>
   );
 }
 
-function CheckDetails({ store, check, hasElements }: { store: Store; check: StepCheck; hasElements: boolean }) {
+function CheckDetails({ store, check, model }: { store: Store; check: StepCheck; model: GridModel }) {
   const facts = [
     check.switched_mva !== null && `switches ${formatNumber(check.switched_mva, "MW")} MVA`,
     check.angle_deg !== null && `${check.angle_deg.toFixed(1)}° across it`,
@@ -106,34 +166,44 @@ function CheckDetails({ store, check, hasElements }: { store: Store; check: Step
     <>
       {facts.length > 0 && <Note>{facts.join(", ")}</Note>}
       {check.problems.map(({ verdict, message }) => (
-        <p class={verdict === "fail" ? "callout alarm" : "callout warning"}>{message}</p>
+        <p class={verdict === "fail" ? "callout alarm" : "callout warning"}>{addElementNames(model, message)}</p>
       ))}
-      <List items={hasElements ? check.violations : []} limit={3}>
+      <List items={model === store.model ? check.violations : []} limit={3}>
         {(violation) => <ViolationRow store={store} violation={violation} />}
       </List>
     </>
   );
 }
 
-function StepItem({ store, model, index }: { store: Store; model: GridModel; index: number }) {
+function StepItem(props: { store: Store; model: GridModel; index: number; isCurrent: boolean }) {
+  const { store, model, index, isCurrent } = props;
   const { orders } = store;
   const { steps } = orders.order;
   const [step, check] = [steps[index], orders.job?.result?.steps[index]];
   const others = steps.filter((_, other) => other !== index);
-  const insertStep = (target: number, item = step) =>
+  const insertStep = (target: number, item = step) => {
+    stepKeys.set(item, getStepKey(step));
     orders.editOrder({ steps: [...others.slice(0, target), item, ...others.slice(target)] });
+  };
+  const item = useRef<HTMLDivElement>(null);
+  const isFirstFailure = orders.job?.result?.first_failed_step === index + 1;
+  useLayoutEffect(() => void (isFirstFailure && item.current!.scrollIntoView({ block: "center" })), [isFirstFailure]);
   const renderButton = (title: string, isDisabled: boolean, onClick: () => void) => (
     <button type="button" class="small" disabled={isDisabled} onClick={onClick}>
       {title}
     </button>
   );
   return (
-    <div class="stack" role="listitem">
+    <div class="stack" role="listitem" ref={item}>
       <div class="item">
         <strong>{`${index + 1}. ${describeStep(model, step)}`}</strong>
-        {check && <span class={VERDICT_TAGS[check.verdict]}>{check.verdict}</span>}
+        {check?.verdict === "pass" && !isCurrent ? (
+          <span class="tag">passed then</span>
+        ) : (
+          check && <span class={VERDICT_TAGS[check.verdict]}>{check.verdict}</span>
+        )}
       </div>
-      {check && <CheckDetails store={store} check={check} hasElements={model === store.model} />}
+      {check && <CheckDetails store={store} check={check} model={model} />}
       {store.canOperate ? (
         <div class="actions">
           {renderButton("Earlier", index === 0, () => insertStep(index - 1))}
@@ -157,29 +227,6 @@ function StepItem({ store, model, index }: { store: Store; model: GridModel; ind
   );
 }
 
-function Verdict({ store, job }: { store: Store; job: OrderJob }) {
-  const { result } = job;
-  if (!result) return <Note isError>{`The order was not checked: ${job.error ?? `its job is ${job.status}`}.`}</Note>;
-  const texts = {
-    pass: "Every step passes.",
-    warning: "No step fails, but some have warnings.",
-    fail: `The order fails at step ${result.first_failed_step}.`,
-    cannot_answer: `Cannot answer: ${result.cannot_answer}`,
-  };
-  const age = formatDuration(Math.max(0, (store.nowMs - Date.parse(job.as_of)) / 1000 || 0));
-  const appearance = result.verdict === "pass" ? "" : result.verdict === "warning" ? "warning" : "alarm";
-  return (
-    <>
-      <p class={`callout ${appearance}`} role="status">
-        <span class="tag simulated">{`simulated on version ${job.version}, ${age} old`}</span> {texts[result.verdict]}
-      </p>
-      {[...result.warnings, ...job.warnings].map((warning) => (
-        <p class="callout warning">{warning}</p>
-      ))}
-    </>
-  );
-}
-
 export function OrderPanel({ store, picture }: ViewProps) {
   const { orders, canOperate } = store;
   const { order, job, isWaiting, error } = orders;
@@ -189,9 +236,11 @@ export function OrderPanel({ store, picture }: ViewProps) {
   const model = isOtherModel ? ownModel : store.model;
   // A breaker keeps its ID in another model, and a number may come to mean another element.
   const isAmbiguous = isOtherModel && order.steps.some(({ type }) => !type.endsWith("_breaker"));
+  const validity = useCheckValidity(store);
+  const isSimulation = picture.mode.kind === "simulation";
   return (
     <>
-      <Section title="Switching order">
+      <Section title="Switching order" isEditor>
         <input
           aria-label="Title"
           placeholder="Title"
@@ -200,10 +249,24 @@ export function OrderPanel({ store, picture }: ViewProps) {
           value={order.title}
           onInput={(event) => orders.editOrder({ title: event.currentTarget.value })}
         />
-        {error && <Note isError>{`The order was not checked. ${error}`}</Note>}
-        {job && !isWaiting && <Verdict store={store} job={job} />}
+        {error && (
+          <div class="pinned">
+            <Note isError>
+              {orders.jobId ? `The link's order could not be loaded. ${error} ` : `The order was not checked. ${error}`}
+              {orders.jobId && (
+                <button type="button" class="link" onClick={() => orders.loadOrder(orders.jobId!)}>
+                  Try again
+                </button>
+              )}
+            </Note>
+          </div>
+        )}
+        {job && !isWaiting && <OrderVerdict store={store} job={job} model={model} validity={validity} />}
         <div class="stack" role="list">
-          {model && order.steps.map((_, index) => <StepItem store={store} model={model} index={index} />)}
+          {model &&
+            order.steps.map((step, index) => (
+              <StepItem key={getStepKey(step)} store={store} model={model} index={index} isCurrent={!validity.doubt} />
+            ))}
         </div>
         {!canOperate && <Note>Checking an order requires the operator role.</Note>}
         {canOperate && !order.steps.length && (
@@ -232,7 +295,7 @@ export function OrderPanel({ store, picture }: ViewProps) {
                 disabled={!store.isPublished || isAmbiguous}
                 onClick={() => orders.checkOrder(picture.header.version)}
               >
-                Check on the displayed version
+                {isSimulation ? "Check without the what-if" : "Check on the displayed version"}
               </button>
               <button type="button" onClick={() => orders.editOrder({ title: "", steps: [] })}>
                 Clear

@@ -30,9 +30,33 @@ interface Override {
   may_be_outdated?: boolean;
 }
 
+/** The draft keys of the forms that are being filled in. */
+const openFormKeys = new Set<string>();
+
+function reportEndedOverrides(store: Store, earlier: Override[], current: Override[]): void {
+  for (const { kind, sensor, author } of earlier) {
+    if (current.some((other) => other.kind === kind && other.sensor.sensor_id === sensor.sensor_id)) continue;
+    const [entryKey, withdrawalKey] = [false, true].map((flag) => getDraftKey(kind, sensor.sensor_id, flag));
+    if (!openFormKeys.has(entryKey) && !openFormKeys.has(withdrawalKey)) continue;
+    store.overrideDrafts.delete(withdrawalKey);
+    const element = findSensorElement(store.model, sensor);
+    const subject =
+      kind === "suppression"
+        ? `suppression of ${sensor.sensor_id}`
+        : `crew report for ${element ? store.model.getName(element) : sensor.sensor_id}`;
+    store.update({ error: `The ${subject} by ${author} was withdrawn, or expired, while your form was open.` });
+  }
+}
+
 function useOverrides(store: Store): Loaded<Override[]> {
   const isLive = store.picture?.mode.kind === "live";
-  const load = async () => (isLive ? store.api.getJson<Override[]>("/v1/overrides") : []);
+  const previous = useRef<Override[]>([]);
+  const load = async () => {
+    if (!isLive) return (previous.current = []);
+    const overrides = await store.api.getJson<Override[]>("/v1/overrides");
+    reportEndedOverrides(store, previous.current, overrides);
+    return (previous.current = overrides);
+  };
   return useLoaded(`overrides ${isLive}`, load, POLL_INTERVAL_MS);
 }
 
@@ -80,6 +104,10 @@ function OverrideForm({ store, kind, sensorId, element, current, isWithdrawal, o
   const [error, setError] = useCommandError(store, `override of ${sensorId}`);
   // A request that has been sent cannot be recalled, so Cancel is offered only before.
   const [phase, setPhase] = useState<"editing" | "preparing" | "sent">("editing");
+  useLayoutEffect(() => {
+    if (phase === "editing") openFormKeys.add(draftKey);
+    return () => void openFormKeys.delete(draftKey);
+  }, [draftKey, phase]);
   const isCancelled = useRef(false);
   const [seen, setSeen] = useState(current);
   const newer = phase === "editing" && current?.created_at !== seen?.created_at ? current : undefined;
@@ -298,7 +326,11 @@ export function SensorSection({ store, picture, element }: ViewProps & { element
   const { model, api } = store;
   const editedIds = useRef(new Set<string>()).current;
   const overrides = useOverrides(store);
-  const sensors = useLoaded(model.document.model_hash, () => fetchElementSensors(api, model, element));
+  const sensors = useLoaded(model.document.model_hash, async () => {
+    const isManualPoint = ({ sensor_id }: SensorInfo) =>
+      model.document.breakers.is_manual?.[model.findElement("breaker", sensor_id)?.index ?? -1];
+    return (await fetchElementSensors(api, model, element)).filter((sensor) => !isManualPoint(sensor));
+  });
   const renderSensor = ({ sensor_id, sensor_index, kind, side }: SensorInfo) => {
     const suppression = overrides.value?.find(
       (item) => item.kind === "suppression" && item.sensor.sensor_id === sensor_id,

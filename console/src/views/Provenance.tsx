@@ -3,6 +3,7 @@
 import { useEffect, useState } from "preact/hooks";
 import { formatMicroseconds } from "../data/history";
 import type { ElementRef } from "../data/model";
+import { Label } from "../data/state";
 import { STALE_AFTER_S, type UpdateHeader } from "../data/update";
 import { formatCode, formatDuration } from "../format";
 import { Note, Section, type ViewProps } from "./common";
@@ -56,10 +57,13 @@ function renderReading(
 
 function ReadingList({ store, picture: { header, mode, state }, element }: ViewProps & { element: ElementRef }) {
   const isLive = mode.kind === "live";
-  const isUnknownBreaker = element.kind === "breaker" && !state.isBreakerKnown(element.index, store.ageS);
+  const isUnknown =
+    element.kind === "breaker"
+      ? !state.isBreakerKnown(element.index, store.ageS)
+      : (element.kind === "bus" ? state.buses : state.branches).label[element.index] === Label.unknown;
   const query = { version: header.version, [`${element.kind}_id`]: store.model.getId(element) };
   const load = () => store.api.getJson<Provenance>("/v1/provenance", query);
-  const loaded = useLoaded(String(isLive || header.version), load, isLive ? POLL_INTERVAL_MS : 0);
+  const loaded = useLoaded(`${isLive || header.version} ${isUnknown}`, load, isLive ? POLL_INTERVAL_MS : 0);
   return (
     <LoadedContent loaded={loaded} subject="The readings">
       {({ version, as_of, readings, adjacent_readings, silent_sensor_ids }) => {
@@ -67,7 +71,7 @@ function ReadingList({ store, picture: { header, mode, state }, element }: ViewP
         return (
           <>
             <Note>{`From version ${version}${isLive ? `, which is ${formatDuration(elapsedS)} old` : ""}.`}</Note>
-            {readings.map((reading) => renderReading(reading, elapsedS, isUnknownBreaker))}
+            {readings.map((reading) => renderReading(reading, elapsedS, isUnknown && element.kind === "breaker"))}
             {!readings.length && <Note>No recent reading measures this element directly.</Note>}
             {silent_sensor_ids.length > 0 && <Note>{`No recent reading: ${silent_sensor_ids.join(", ")}`}</Note>}
             <details>

@@ -49,8 +49,9 @@ interface Point {
   label: string;
 }
 
+type SeriesQuery = Record<string, string | number | boolean>;
+
 interface Trend {
-  query: Record<string, string | number | boolean>;
   points: Point[];
   startMs: number;
   endMs: number;
@@ -142,7 +143,7 @@ function Chart({ trend, unit }: { trend: Trend; unit?: Unit }) {
   );
 }
 
-async function downloadTrend(store: Store, { query }: Trend, format: string, name: string): Promise<void> {
+async function downloadTrend(store: Store, query: SeriesQuery, format: string, name: string): Promise<void> {
   const url = URL.createObjectURL(
     new Blob([await store.api.request("GET", "/v1/history/series", { ...query, format })]),
   );
@@ -190,20 +191,21 @@ function TrendView({ element, ...view }: ViewProps & { element: ElementRef }) {
   const [[quantity, , unit], setQuantity] = useState(QUANTITIES[element.kind][0]);
   const [spanS, setSpanS] = useState(SPANS_S["10 minutes"]);
   const id = store.model.getId(element);
+  // The displayed version ends the chart, and so the export too.
+  const [startUs, endUs] = [header.as_of_us - 1e6 * spanS, header.as_of_us];
+  const range = { start: formatMicroseconds(startUs), end: formatMicroseconds(endUs), known_at: header.version };
+  const query = { ...range, [`${element.kind}_id`]: id, quantity, point_count: POINT_COUNT, revised: false };
   const load = async (): Promise<Trend> => {
-    const [startUs, endUs] = [header.as_of_us - 1e6 * spanS, header.as_of_us];
-    const range = { start: formatMicroseconds(startUs), end: formatMicroseconds(endUs), known_at: header.version };
-    const query = { ...range, [`${element.kind}_id`]: id, quantity, point_count: POINT_COUNT, revised: false };
     const { points } = await store.api.getJson<{ points: SeriesPoint[] }>("/v1/history/series", query);
-    return { query, points: points.map(convertPoint), startMs: startUs / 1000, endMs: endUs / 1000 };
+    return { points: points.map(convertPoint), startMs: startUs / 1000, endMs: endUs / 1000 };
   };
   const isLive = mode.kind === "live";
   const loaded = useLoaded(`${quantity} ${spanS} ${isLive || header.as_of_us}`, load, isLive ? POLL_INTERVAL_MS : 0);
   const continued = useContinuedTrend(loaded.value, isLive ? getDisplayedPoint(view, element, quantity) : undefined);
   const chart = useMemo(() => continued && <Chart trend={continued} unit={unit} />, [continued]);
-  const download = (trend: Trend, format: string) => {
+  const download = (format: string) => {
     setIsExporting(true);
-    downloadTrend(store, trend, format, `${element.kind}_${id}_${quantity}`)
+    downloadTrend(store, query, format, `${element.kind}_${id}_${quantity}`)
       .catch((error: Error) => store.update({ error: `The trend could not be exported: ${error.message}` }))
       .finally(() => setIsExporting(false));
   };
@@ -225,12 +227,12 @@ function TrendView({ element, ...view }: ViewProps & { element: ElementRef }) {
         </select>
       </div>
       <LoadedContent loaded={loaded} subject="The trend">
-        {(trend) => (
+        {() => (
           <>
             {chart}
             <div class="actions">
               {["CSV", "Parquet"].map((format) => (
-                <button type="button" class="small" onClick={() => download(trend, format.toLowerCase())}>
+                <button type="button" class="small" onClick={() => download(format.toLowerCase())}>
                   {`Export ${format}`}
                 </button>
               ))}

@@ -59,7 +59,7 @@ function ActionSection({ store, picture: { header, mode: pictureMode } }: ViewPr
   const anchor = useRef<HTMLDivElement>(null);
   useLayoutEffect(() => void anchor.current!.parentElement!.scrollIntoView({ block: "nearest" }), [actions]);
   return (
-    <Section title="New what-if">
+    <Section title="New what-if" isEditor>
       <div ref={anchor} hidden />
       {!store.canOperate && <Note>Running a what-if requires the operator role.</Note>}
       {store.canOperate && !actions.length && (
@@ -130,9 +130,18 @@ function ActionSection({ store, picture: { header, mode: pictureMode } }: ViewPr
 export function WhatIfPanel(view: ViewProps) {
   const { store, picture } = view;
   const simulation = picture.mode.kind === "simulation" ? picture.mode.simulation : undefined;
+  const { whatIfActions, whatIfMode } = store;
+  const encodeActions = (actions: Action[]) => `${actions.map(({ type, id }) => `${type} ${id}`).sort()}`;
+  const isOtherResult =
+    simulation &&
+    whatIfActions.length > 0 &&
+    (encodeActions(simulation.actions) !== encodeActions(whatIfActions) || simulation.job.mode !== whatIfMode);
   return (
     <>
       <ActionSection {...view} />
+      {isOtherResult && (
+        <p class="callout warning">The result below and the map are those of another what-if, not of the one above.</p>
+      )}
       {simulation && <WhatIfResult store={store} simulation={simulation} />}
     </>
   );

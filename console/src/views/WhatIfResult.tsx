@@ -3,7 +3,15 @@
 import type { ComponentChildren } from "preact";
 import { runWhatIf, showStep } from "../actions/whatIf";
 import type { ElementKind, GridModel } from "../data/model";
-import type { Action, LimitViolation, Result, Simulation, Step } from "../data/simulation";
+import { addElementNames } from "../data/serverTexts";
+import {
+  type Action,
+  countLostBusbars,
+  type LimitViolation,
+  type Result,
+  type Simulation,
+  type Step,
+} from "../data/simulation";
 import { formatCode, formatCount, formatDuration, formatNumber } from "../format";
 import type { Store } from "../store";
 import { Marker, Note, Row, Section } from "./common";
@@ -109,7 +117,7 @@ function OutcomeRange({ store, range }: { store: Store; range: NonNullable<Resul
       <ul>
         {variants.map(({ description, lost_mw, violations, is_stopped }) => (
           <li>
-            {`${description}: ${lost_mw === null ? "no solution" : `${is_stopped ? "at least " : ""}${formatPower(lost_mw)}`}`}
+            {`${addElementNames(store.model, description)}: ${lost_mw === null ? "no solution" : `${is_stopped ? "at least " : ""}${formatPower(lost_mw)}`}`}
             <List items={violations ?? []} limit={3}>
               {(violation) => <ViolationRow store={store} violation={violation} />}
             </List>
@@ -120,7 +128,8 @@ function OutcomeRange({ store, range }: { store: Store; range: NonNullable<Resul
   );
 }
 
-function OutcomeSection({ store, simulation: { job, actions, result } }: { store: Store; simulation: Simulation }) {
+function OutcomeSection({ store, simulation }: { store: Store; simulation: Simulation }) {
+  const { job, actions, result, model } = simulation;
   const range = result.outcome_range;
   return (
     <Section title="Simulated outcome">
@@ -137,7 +146,7 @@ function OutcomeSection({ store, simulation: { job, actions, result } }: { store
             <strong>{formatPower(result.lost_mw!)}</strong>
           </dd>
           <dt>Buses lost</dt>
-          <dd>{formatCount(result.lost_bus_count!)}</dd>
+          <dd>{formatCount(countLostBusbars(simulation))}</dd>
           {Boolean(result.lost_generation_mw) && (
             <>
               <dt>Generation lost</dt>
@@ -158,7 +167,7 @@ function OutcomeSection({ store, simulation: { job, actions, result } }: { store
       )}
       {range && range.variants.length > 0 && <OutcomeRange store={store} range={range} />}
       {result.warnings.map((warning) => (
-        <p class="callout warning">{warning}</p>
+        <p class="callout warning">{addElementNames(model, warning)}</p>
       ))}
       {result.is_range_incomplete && store.canOperate && (
         <button type="button" onClick={() => runWhatIf(store, job.version, job.mode, job.actions, true)}>
@@ -169,7 +178,7 @@ function OutcomeSection({ store, simulation: { job, actions, result } }: { store
         <summary>{`Assumptions about unknown inputs: ${formatCount(result.assumptions.length)}`}</summary>
         <ul>
           {result.assumptions.map((assumption) => (
-            <li>{assumption}</li>
+            <li>{addElementNames(model, assumption)}</li>
           ))}
           <List items={listAssumedInputs(store.model, result)} limit={INITIAL_ROW_COUNT}>
             {(text) => <li>{text}</li>}
@@ -211,7 +220,8 @@ function StepSection({ store, simulation }: { store: Store; simulation: Simulati
         </button>
       </div>
       {steps.map((step, index) => {
-        const { branches, buses } = simulation.outages[index];
+        const { branches } = simulation.outages[index];
+        const buses = simulation.outages[index].buses.filter((bus) => simulation.model.geometry.isBusbar[bus]);
         const closed = (step.closed_branch_ids ?? []).flatMap((id) => store.model.findElement("branch", id) ?? []);
         const names = [
           ...branches.map((branch) => store.model.getName({ kind: "branch", index: branch })),
@@ -271,10 +281,16 @@ function LostGeneratorSection({ store, simulation: { result } }: { store: Store;
   );
 }
 
-function NearPickupSection({ store, simulation: { result } }: { store: Store; simulation: Simulation }) {
-  const note = "These do not trip here, but could if a reactance in the model is wrong.";
+function PickupSection({ store, simulation, isAbove }: { store: Store; simulation: Simulation; isAbove: boolean }) {
+  const items = simulation.result.near_pickups?.filter(({ pickup_percent }) => pickup_percent > 100 === isAbove);
+  const [title, note] = isAbove
+    ? [
+        "Above their relay's pickup for a time",
+        "Their relays pick up, and another trip comes first. With other relay delays they could trip.",
+      ]
+    : ["Near their relay's pickup", "These do not trip here, but could if a reactance in the model is wrong."];
   return (
-    <ResultList title="Near their relay's pickup" items={result.near_pickups} note={note}>
+    <ResultList title={title} items={items} note={note}>
       {({ branch_id, pickup_percent }) => (
         <Row store={store} element={store.model.findElement("branch", branch_id)} detail="highest flow, of the pickup">
           {`${formatNumber(pickup_percent, "%")} %`}
@@ -337,7 +353,8 @@ export function WhatIfResult({ store, simulation }: { store: Store; simulation: 
       <ResultList title="New or worse violations at the end" items={simulation.result.violations}>
         {(violation) => <ViolationRow store={store} violation={violation} />}
       </ResultList>
-      <NearPickupSection store={store} simulation={simulation} />
+      <PickupSection store={store} simulation={simulation} isAbove />
+      <PickupSection store={store} simulation={simulation} isAbove={false} />
       <FlowBoundSection store={store} simulation={simulation} />
       {simulation.result.flow_changes.length > 0 && <FlowSection store={store} simulation={simulation} />}
       <ShareLink />

@@ -83,7 +83,7 @@ export function BreakerSymbol({ breaker, isDisconnector }: { breaker: Breaker; i
       )}
       {breaker.label === Label.inferred && <rect x="-12" y="-12" width="24" height="24" class="inferred" />}
       {badge && (
-        <g transform="translate(-30 -8)">
+        <g transform="translate(-23 -23)">
           <Marker name={badge} size={16} />
         </g>
       )}
@@ -91,9 +91,17 @@ export function BreakerSymbol({ breaker, isDisconnector }: { breaker: Breaker; i
   );
 }
 
-export function Section(props: { title: string; count?: number; children: ComponentChildren }) {
+/** A capturing handler. After the first click of a double click, another button may be under the pointer. */
+export function ignoreRepeatedClick(event: MouseEvent): void {
+  if (event.detail < 2 || !(event.target as Element).closest("button")) return;
+  event.stopPropagation();
+  event.preventDefault();
+}
+
+/** `isEditor` marks a section whose buttons add, move or remove the operator's work. */
+export function Section(props: { title: string; count?: number; isEditor?: boolean; children: ComponentChildren }) {
   return (
-    <section aria-label={props.title}>
+    <section aria-label={props.title} onClickCapture={props.isEditor ? ignoreRepeatedClick : undefined}>
       <h3>
         {props.title}
         {props.count !== undefined && <span class="count">{formatCount(props.count)}</span>}

@@ -7,6 +7,8 @@ import { formatDuration } from "../format";
 import type { Store } from "../store";
 import { Note } from "./common";
 
+const WARNING_POLL_INTERVAL_MS = 3000;
+
 export interface Loaded<T> {
   value?: T;
   error?: string;
@@ -48,6 +50,12 @@ export function useLoaded<T>(key: string, load: () => Promise<T>, intervalMs?: n
   const ageS = requestedAtS === undefined ? 0 : readMonotonicClockS() - requestedAtS;
   const isOutdated = value !== undefined && Boolean(error || (intervalMs && ageS > intervalMs / 1000 + STALE_AFTER_S));
   return { value, error, ageS, isOutdated, reload: () => setReloadCount((count) => count + 1) };
+}
+
+/** Returns the warnings of the finished job at `path`, which keep changing while its result is on the screen. */
+export function useJobWarnings(store: Store, path?: string): Loaded<string[]> {
+  const load = async () => (path ? (await store.api.getJson<{ warnings: string[] }>(path)).warnings : []);
+  return useLoaded(path ?? "", load, path ? WARNING_POLL_INTERVAL_MS : 0);
 }
 
 export function LoadError({ loaded, subject }: { loaded: Loaded<unknown>; subject: string }) {

@@ -13,11 +13,11 @@ import numpy as np
 from gridtwin.arrays import BoolArray, IndexArray, RecordArray
 from gridtwin.contingency.actions import Outage
 from gridtwin.contingency.islands import label_islands
-from gridtwin.contingency.nodes import ModelNodes, find_busbars
+from gridtwin.contingency.nodes import ModelNodes
 from gridtwin.jit import compile_inline_kernel, compile_kernel
 from gridtwin.model.end_statuses import derive_end_statuses
 from gridtwin.model.generation import POWER_RESOLUTION_PU
-from gridtwin.model.grid import BranchKind, Grid, find_shunt_buses, has_sparse_versions
+from gridtwin.model.grid import BranchKind, Grid, find_busbars, find_shunt_buses, has_sparse_versions
 from gridtwin.model.indexing import index_system
 from gridtwin.model.sensors import ELEMENT_TYPES, SETTING_KINDS, ElementType
 from gridtwin.model.settings import SETTING_ELEMENT_TYPES

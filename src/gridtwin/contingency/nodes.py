@@ -6,12 +6,7 @@ from functools import cached_property
 import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, IndexArray, Int64Array
-from gridtwin.model.grid import Grid
-
-
-def find_busbars(grid: Grid) -> BoolArray:
-    """Return the nodes that have a voltage limit."""
-    return np.asarray((grid.buses.min_voltage_pu > 0) | (grid.buses.max_voltage_pu < np.inf))
+from gridtwin.model.grid import Grid, find_busbars
 
 
 @dataclass(frozen=True)

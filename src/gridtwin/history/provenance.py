@@ -11,7 +11,14 @@ from gridtwin.history.messages import Element
 from gridtwin.history.values import describe_reading, describe_settings, describe_values, get_element_id, locate_element
 from gridtwin.model.elements import ElementIndex
 from gridtwin.model.frame import Evidence, Frame, QuantityFlag, RejectionReason
-from gridtwin.model.sensors import FIRST_BRANCH_KIND, IS_DISCRETE, MAX_READING_AGE_US, QUANTITY_KINDS, SensorKind
+from gridtwin.model.grid import Grid, find_busbars, get_end_buses
+from gridtwin.model.sensors import (
+    FIRST_BRANCH_KIND,
+    IS_DISCRETE,
+    QUANTITY_KINDS,
+    SensorKind,
+    compute_max_reading_age_us,
+)
 from gridtwin.model.state import Reason, State
 from gridtwin.model.system import System
 from gridtwin.model.tables import select_rows
@@ -19,6 +26,8 @@ from gridtwin.model.times import format_time
 from gridtwin.model.validation import compute_unit_scales, find_home_buses
 from gridtwin.protocol.history import ExplainedValue, LabelledValue, Provenance, ReviewedReading
 
+MAX_RING_SWITCH_COUNT = 2
+"""A busbar with so few switches is the corner of a ring, or as small as a bay."""
 REASON_EXPLANATIONS = {
     Reason.NO_FRAME: "The area's readings could not be read from the log in time for this version.",
     Reason.MEASURED: "A recent reading of good quality gives this value, and agrees with the other readings.",
@@ -36,11 +45,34 @@ REASON_EXPLANATIONS = {
     Reason.CONTRADICTED: "Other readings contradict it.",
     Reason.OVERRIDE: "An operator entered a crew's report of this position.",
     Reason.REPORTED_DEAD: "One gateway's exact zeros report an outage, but failed inputs would read the same.",
+    Reason.ASSUMED: "The switch has no sensor and no crew report, so the estimate assumes its normal position.",
 }
 FLAG_EXPLANATIONS = {
     "critical": "It rests on one sensor that no other reading can check.",
     "conflict": "The equipment's own report was therefore not trusted.",
 }
+
+
+def _list_bay_elements(grid: Grid, start_buses: list[int]) -> tuple[list[int], list[int]]:
+    """Return the nodes that switches join to `start_buses`, up to busbars and equipment, and the branches at them.
+
+    Of a busbar's switches, only those that the search has crossed are included. A bus without switches adds nothing.
+    """
+    ends, is_switch = get_end_buses(grid), grid.branches.switch_kind > 0
+    is_busbar = find_busbars(grid)
+    nodes, rows = list(start_buses), set[int]()
+    for node in nodes:
+        incident = np.flatnonzero((ends[:, 0] == node) | (ends[:, 1] == node))
+        switches, equipment = incident[is_switch[incident]], incident[~is_switch[incident]]
+        if not len(switches):
+            continue
+        rows.update(equipment.tolist())
+        has_equipment = len(equipment) > 0 or not grid.buses.is_zero_injection[node]
+        if (is_busbar[node] and len(switches) > MAX_RING_SWITCH_COUNT) or (has_equipment and node not in start_buses):
+            continue
+        rows.update(switches.tolist())
+        nodes += [other for other in np.unique(ends[switches]).tolist() if other not in nodes]
+    return nodes, sorted(rows)
 
 
 class ProvenanceSources:
@@ -56,13 +88,18 @@ class ProvenanceSources:
         else:
             branch = element.index if element.kind == "branch" else int(system.breakers.branch_index[element.index])
             branch_rows, bus_rows = [branch], [int(branches.from_bus_index[branch]), int(branches.to_bus_index[branch])]
+        own_rows = branch_rows
+        if element.kind != "bus":
+            bus_rows, bay_rows = _list_bay_elements(system.grid, bus_rows)
+            branch_rows = sorted({*branch_rows, *bay_rows})
         on_buses = {sensor for row in bus_rows for sensor in index.find_element_sensors(row, is_branch=False)}
         on_branches = {sensor for row in branch_rows for sensor in index.find_element_sensors(row, is_branch=True)}
-        self._own_sensors = on_buses if element.kind == "bus" else on_branches
+        on_own_rows = {sensor for row in own_rows for sensor in index.find_element_sensors(row, is_branch=True)}
+        self._own_sensors = on_buses if element.kind == "bus" else on_own_rows
         if element.kind == "breaker":
             self._own_sensors = {
                 sensor
-                for sensor in on_branches
+                for sensor in on_own_rows
                 if sensors.kind[sensor] == SensorKind.BREAKER and system.sensor_target_index[sensor] == element.index
             }
         self.sensors = sorted(on_buses | on_branches)
@@ -119,6 +156,9 @@ class ProvenanceSources:
         for table in (state.rejections, frame.excluded):
             if len(reasons := table["reason"][table["sensor_index"] == sensor]):
                 return RejectionReason(reasons[0]).name.lower()
+        max_age_us = compute_max_reading_age_us(system.sensors, slice(sensor, sensor + 1)).item()
+        if age_us > max_age_us and not system.sensors.is_on_change[sensor]:
+            return "expired"
         if system.sensors.kind[sensor] != SensorKind.BREAKER:
             quantity = frame.quantities[system.sensor_target_index[sensor] - system.partition.quantity_start[area]]
             if system.sensors.is_on_change[sensor] and not quantity["flags"] & QuantityFlag.ON_CHANGE:
@@ -126,8 +166,6 @@ class ProvenanceSources:
             return "not_converged" if area_reason == Reason.NOT_CONVERGED else "used"
         # The version has the evidence after its crew reports were judged, which a rebuilt frame lacks.
         breaker = state.breakers[system.sensor_target_index[sensor] - system.partition.breaker_start[area]]
-        if age_us > MAX_READING_AGE_US and not system.sensors.is_on_change[sensor]:
-            return "expired"
         if breaker["evidence"] != Evidence.FRESH:
             return Evidence(breaker["evidence"]).name.lower()
         return "used" if value == breaker["last_report_position"] else "superseded"

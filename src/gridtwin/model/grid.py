@@ -344,6 +344,11 @@ def has_sparse_versions(grid: Grid) -> bool:
     return bool((grid.branches.switch_kind > SwitchKind.SWITCH).any())
 
 
+def find_busbars(grid: Grid) -> BoolArray:
+    """Return the nodes that have a voltage limit."""
+    return np.asarray((grid.buses.min_voltage_pu > 0) | (grid.buses.max_voltage_pu < np.inf))
+
+
 def find_shunt_buses(grid: Grid) -> BoolArray:
     has_shunt = (grid.buses.shunt_conductance_pu != 0) | (grid.buses.shunt_susceptance_pu != 0)
     has_shunt[grid.shunt_steps.bus_index] = True
