@@ -218,6 +218,7 @@ def test_the_suggested_map_is_balanced_and_needs_few_requests(
 def test_added_shards_avoid_shared_failure_domains_and_follow_the_result_shard():
     nodes = place_nodes(Layout(2, result_shard_count=1), [f"host{index}@site{index % 3}" for index in range(6)])
     added = place_added_shards(nodes, [3, 4], ["host0", "new1@site1", "new2@site2"])
+    assert place_added_shards(nodes, [3, 4], ["HOST0", "new1@site1", "new2@site2"]) == added
     config = ClusterConfig(1, (*nodes, *added), result_shard_count=1, added_shards=(3, 4))
     validate_config(config)
     assert {node.host for node in added if node.shard is not None} == {"host0", "new1", "new2"}

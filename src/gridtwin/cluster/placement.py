@@ -111,7 +111,11 @@ def place_nodes(layout: Layout, hosts: Sequence[str] = (), base_port: int | None
 def place_added_shards(nodes: Sequence[NodeConfig], shards: Sequence[int], hosts: Sequence[str]) -> list[NodeConfig]:
     """Return the members and spares of `shards`, on the least loaded of `hosts` or, without any, of all hosts."""
     known = {node.host: Host(node.host, node.failure_domain) for node in nodes}
-    chosen = [parse_host(text) for text in hosts] or list(known.values())
+    spellings = {normalize_domain(name): name for name in known}
+    chosen = [
+        host._replace(name=spellings.get(normalize_domain(host.name), host.name)) for host in map(parse_host, hosts)
+    ]
+    chosen = chosen or list(known.values())
     for host in chosen:
         if host.failure_domain not in (None, known.get(host.name, host).failure_domain):
             raise InvalidInputError(f"host={host.name!r} is in failure domain {known[host.name].domain!r}")
