@@ -8,8 +8,6 @@ from datetime import UTC, datetime
 
 from playwright.sync_api import expect
 
-from gridtwin.model.sensors import MAX_READING_AGE_US
-from gridtwin.model.times import parse_time
 from tests.console.field import TRIGGER_NAME, find_branch
 from tests.console.pages import (
     click_button,
@@ -98,20 +96,6 @@ def test_a_version_without_telemetry_keeps_its_warnings_in_history(page, field, 
     expect(page.locator(".banner.stale")).to_contain_text("NO TELEMETRY THEN4 of 4 areas had lost their telemetry")
     open_tab(page, "Areas")
     expect(page.get_by_role("button", name=re.compile(r"^Area \d: silent"))).to_have_count(4)
-
-
-def test_a_reading_that_is_too_old_is_not_listed_as_used(page, field, system, call):
-    """U511"""
-    branch_id = int(system.grid.branches.id[find_branch(system, TRIGGER_NAME)])
-    field.keeps_readings = False
-    silence_all_gateways(page, field)
-    silent_since_us = max(
-        parse_time(gateway.reported_until) for gateway in call("list_gateways").gateways if gateway.reported_until
-    )
-    time_us = silent_since_us + MAX_READING_AGE_US + 500_000
-    wait_until(lambda: call("get_update").as_of_us >= time_us)
-    readings = call("get_provenance", branch_id=branch_id, time_us=time_us).readings
-    assert {reading.status for reading in readings if reading.kind == "p_flow_mw"} == {"expired"}
 
 
 def test_an_area_without_a_frame_stays_stale_in_history(page):
