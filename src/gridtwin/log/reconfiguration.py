@@ -61,7 +61,7 @@ def find_drain_obstacle(core: ReplicationCore, now_s: float) -> str | None:
             return f"member {name} does not store entries"
     for name, status in statuses.items():
         if unreached_names := sorted(statuses.keys() - {name, *status.working_peers}):
-            return f"member {name} does not replicate with {unreached_names[0]}"
+            return f"member {name} does not replicate with {unreached_names[0]}, or runs release 0.5.0"
         if not (status.is_in_standing and status.is_caught_up) or status.has_damaged_segments:
             return f"member {name} lacks entries"
     return None
