@@ -5,6 +5,7 @@ import io
 import json
 import re
 import zipfile
+from contextlib import nullcontext
 
 import numpy as np
 import pandas as pd
@@ -342,3 +343,21 @@ def test_a_sensor_may_have_the_id_of_an_unmonitored_switch(tmp_path):
         "sensor_id,gateway_id,kind,element_id,side,sigma\nV0-Q0,g,current_a,V0-Q0,from,1"
     )
     assert check_files(path, tmp_path / "sensors.csv").sensor_count == 1
+
+
+@pytest.mark.parametrize("is_connected", [True, False])
+def test_cgmes_equipment_that_pypowsybl_omits_is_refused_if_connected(tmp_path, is_connected):
+    content = create_double_busbar_ring(5).save_to_binary_buffer("CGMES").getvalue()
+    with zipfile.ZipFile(io.BytesIO(content)) as source, zipfile.ZipFile(tmp_path / "grid.zip", "w") as target:
+        for name in source.namelist():
+            text = source.read(name).decode()
+            if "_EQ" in name:
+                node = re.search('<cim:ConnectivityNode rdf:ID="([^"]+)"', text)[1]
+                objects = f"""<cim:VsConverter rdf:ID="_converter"/><cim:Terminal rdf:ID="_terminal">
+                    <cim:Terminal.ConductingEquipment rdf:resource="#_converter"/>
+                    <cim:Terminal.ConnectivityNode rdf:resource="#{node}"/>
+                    <cim:ACDCTerminal.connected>{str(is_connected).lower()}</cim:ACDCTerminal.connected></cim:Terminal>"""
+                text = text.replace("</rdf:RDF>", f"{objects}</rdf:RDF>")
+            target.writestr(name, text)
+    with pytest.raises(InvalidInputError, match="VsConverter 'converter'") if is_connected else nullcontext():
+        read_model(tmp_path / "grid.zip")

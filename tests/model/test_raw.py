@@ -261,3 +261,8 @@ def test_check_covers_a_model_with_an_unsolvable_island(tmp_path):
         SENSOR_HEADER + "v,g,voltage_pu,1,,0.01\np,g,p_flow_mw,L-1-2-1,from,1\nq,g,q_flow_mvar,L-1-2-1,from,1"
     )
     assert check_files(tmp_path / "grid.raw", tmp_path / "sensors.csv").unobservable_bus_ids == [3, 4]
+
+
+def test_ring_bus_has_its_voltage_limits(tmp_path):
+    ring = "1,'S'\n1,'N1',1\n2,'N2',1\n0\n1,2,'1','Q',2,1\n0\n1,1,'M','1 '\n1,2,'B',2,'1 '\n0"
+    assert sorted(read_case(tmp_path, 35, sub=[ring]).buses.min_voltage_pu) == pytest.approx([0.9, 0.95, 0.95])

@@ -14,6 +14,7 @@ import numpy as np
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.files import decode_text, read_file
 from gridtwin.model.powsybl_tables import xml_content
+from gridtwin.model.powsybl_tables.cgmes_equipment import refuse_omitted_equipment
 from gridtwin.model.powsybl_tables.process import REFUSAL_STATUS, Table, Tables, save_tables
 from gridtwin.model.powsybl_tables.raw_case import RawCase
 from gridtwin.model.powsybl_tables.raw_corrections import correct_tables
@@ -132,6 +133,8 @@ def _load_tables(path: Path, copy: Path, xiidm: bytes | None, measurements: xml_
         message = " ".join(": ".join([str(error), *causes]).replace(str(copy), path.name).split())
         raise InvalidInputError(f"pypowsybl cannot read it: {message}") from error
     _refuse_unsupported_network(network)
+    if copy.suffix == ".zip":
+        refuse_omitted_equipment(copy, {*network.get_identifiables().index, *network.get_aliases()["alias"]})
     kinds = set(network.get_voltage_levels(attributes=["topology_kind"])["topology_kind"])
     # These columns make pypowsybl compute its own views of the topology.
     omitted = () if "BUS_BREAKER" in kinds else ("bus_breaker", "connected")

@@ -114,9 +114,9 @@ class MeasurementReader:
         name = tag.rpartition(":")[2]
         if name in ("Analog", "Discrete"):
             key = next((value for key, value in attributes.items() if key.endswith((":ID", ":about"))), "")
-            self._current = self._objects.setdefault(_strip_reference(key), {})
+            self._current = self._objects.setdefault(strip_reference(key), {})
         elif self._current is not None and (field := MEASUREMENT_FIELDS.get(name)):
-            self._field, self._current[field] = field, _strip_reference(next(iter(attributes.values()), ""))
+            self._field, self._current[field] = field, strip_reference(next(iter(attributes.values()), ""))
 
     def _add_text(self, text: str) -> None:
         if self._current is not None and self._field is not None:
@@ -135,6 +135,6 @@ class MeasurementReader:
         return table | {"id": encode_text(self._objects)}
 
 
-def _strip_reference(reference: str) -> str:
+def strip_reference(reference: str) -> str:
     """Return the identifier as pypowsybl spells it."""
     return reference.rpartition("#")[2].removeprefix("urn:uuid:").removeprefix("_")

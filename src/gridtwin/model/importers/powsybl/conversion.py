@@ -13,7 +13,7 @@ from gridtwin.model.importers.powsybl.branches import BranchConverter
 from gridtwin.model.importers.powsybl.identifiers import derive_ids
 from gridtwin.model.importers.powsybl.injections import add_injections
 from gridtwin.model.importers.powsybl.measurements import convert_measurements
-from gridtwin.model.importers.powsybl.nodes import Nodes, get_names
+from gridtwin.model.importers.powsybl.nodes import BRANCH_SIDES, INJECTION_TABLES, Nodes, get_names
 from gridtwin.model.layout import compute_layout
 from gridtwin.model.powsybl_tables.process import Tables, read_tables
 from gridtwin.model.tables import encode_names, find_rows, select_rows
@@ -35,11 +35,19 @@ def convert_tables(tables: Tables) -> Model:
     buses.angle_deg[:] = nodes.get_configured_column("v_angle")
     # Only busbars have limits, so that one voltage raises one alarm.
     is_busbar = np.pad(nodes.is_busbar, (0, len(buses) - len(nodes.is_busbar)))
+    # Where a voltage level has none, as in a ring bus, the limits that it states apply at its equipment.
+    is_substitute = np.zeros(len(buses), np.bool_)
+    terminals = [(name, "") for name in INJECTION_TABLES]
+    terminals += [(name, side) for name, sides in BRANCH_SIDES.items() if name != "switches" for side in sides]
+    is_substitute[np.concatenate([nodes.get_buses(*terminal) for terminal in terminals])] = True
+    is_substitute &= ~np.isin(nodes.level, nodes.level[is_busbar])
     for column, name, unlimited_pu in ((buses.min_voltage_pu, "low", 0.0), (buses.max_voltage_pu, "high", np.inf)):
         limit_pu = nodes.levels[f"{name}_voltage_limit"][nodes.level] / nodes.base_kv
         bus_limit_pu = nodes.get_configured_column(f"{name}_voltage_pu")
         limit_pu = np.where(bus_limit_pu > 0, bus_limit_pu, limit_pu)
-        column[:] = np.where(is_busbar, np.where(limit_pu > 0, limit_pu, column), unlimited_pu)
+        column[:] = np.where(
+            is_busbar | (is_substitute & (limit_pu > 0)), np.where(limit_pu > 0, limit_pu, column), unlimited_pu
+        )
     converter.add_branches(builder)
     generator_ids = add_injections(builder, tables, nodes, converter.boundary_buses)
     grid = builder.build_grid(np.zeros((len(buses), 2)))
