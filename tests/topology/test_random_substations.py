@@ -4,7 +4,7 @@ import pytest
 
 from tests.topology.scenarios import run_scenario
 
-REGRESSION_SEEDS = (393, 447, 514)
+REGRESSION_SEEDS = (393, 447, 514, 6895)
 
 
 @pytest.mark.parametrize(

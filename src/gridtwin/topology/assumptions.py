@@ -193,7 +193,7 @@ def _get_bridge_power_age(group: Group, scratch: Scratch, readings: Readings, fa
 def _review_closings(
     group: Group, scratch: Scratch, readings: Readings, omitted: ByteArray, state: StateTables
 ) -> None:
-    """A flow proves a closing only if it is measured there, or if no positions of other switches give it a bypass."""
+    """A flow proves a closing only if it is measured there, or at a terminal that has no other possible path."""
     for index in range(len(group.switches)):
         row = state.breakers[group.switches[index].breaker]
         scratch.positions[index] = OPEN if row.position == OPEN and row.reason != _OVERRIDE_REASON else CLOSED
@@ -209,14 +209,13 @@ def _review_closings(
         for cell in state.branches[switch.branch, :4]:
             if is_significant(cell, readings.min_power_mw):
                 has_flow, is_measured = True, is_measured or cell.label == OBSERVED
+        # The estimated flow alone may follow from an assumption, as that of a line or a shunt does.
         far_node = find_far_side(group, scratch, index)
-        if _get_claim(row, report) == CLOSED and far_node < 0 and not is_measured:
+        age_us = _get_bridge_power_age(group, scratch, readings, far_node) if far_node >= 0 else NO_AGE_US
+        if _get_claim(row, report) == CLOSED and age_us == NO_AGE_US and not is_measured:
             _withdraw_claim(switch, report, int(omitted[switch.breaker]), row)
-        elif row.reason == _ASSUMED and switch.normal_position == CLOSED and far_node >= 0 and has_flow:
-            # The estimated flow alone may follow from the assumption, as that of a line or a shunt does.
-            age_us = _get_bridge_power_age(group, scratch, readings, far_node)
-            if age_us != NO_AGE_US:
-                row.position, row.label, row.reason, row.evidence_age_us = CLOSED, INFERRED, FROM_FLOWS, age_us
+        elif row.reason == _ASSUMED and switch.normal_position == CLOSED and age_us != NO_AGE_US and has_flow:
+            row.position, row.label, row.reason, row.evidence_age_us = CLOSED, INFERRED, FROM_FLOWS, age_us
 
 
 @compile_helper
