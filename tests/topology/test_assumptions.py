@@ -51,16 +51,31 @@ def list_outcomes(case, state, edit_frames):
     return [find_verdict(case.system, 0, frame, state, report, case.as_of_us).outcome for report in frame.reports]
 
 
-def test_flow_overrules_two_outdated_reports_in_series():
+@pytest.mark.parametrize("has_status_sensors", [False, True])
+def test_flow_overrules_two_outdated_reports_in_series(has_status_sensors):
     system = create_substations("single_busbar", "case30", 1)
     node, *switches = find_feeder(system)
     edit_frames = add_crew_reports(dict.fromkeys(switches, Position.OPEN))
-    results = start_workers(remove_statuses(system, switches), 1).run(6, edit_frames=edit_frames)
+    results = start_workers(system if has_status_sensors else remove_statuses(system, switches), 1).run(
+        6, edit_frames=edit_frames
+    )
     for case, state in results:
         assert_no_false_value(case, state)
     assert state.energized["value"][node]
     assert not (system.sensors.kind[state.rejections["sensor_index"]] == SensorKind.P_INJECTION_MW).any()
     assert list_outcomes(case, state, edit_frames) == [Outcome.EXCLUDED] * 2
+
+
+@pytest.mark.parametrize("layout", ["single_busbar", "double_busbar"])
+def test_imbalance_of_a_busbar_withholds_two_reports_that_isolate_an_unmetered_feeder(layout):
+    system = create_substations(layout, "case30", 1)
+    node, *switches = find_feeder(system)
+    sensors = system.sensors
+    is_meter = np.isin(sensors.kind, (SensorKind.P_INJECTION_MW, SensorKind.Q_INJECTION_MVAR))
+    system = replace(system, sensors=select_rows(sensors, ~is_meter | (sensors.element_index != node)))
+    edit_frames = add_crew_reports(dict.fromkeys(switches, Position.OPEN))
+    results = start_workers(remove_statuses(system, switches), 1).run(10, edit_frames=edit_frames)
+    assert_settles(results, is_complete=False)
 
 
 def test_flow_passes_two_assumed_openings_in_an_expanded_group():

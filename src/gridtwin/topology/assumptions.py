@@ -10,7 +10,16 @@ from gridtwin.estimation.parameters import EVENT_SPREAD_US
 from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.sensors import MAX_READING_AGE_US
 from gridtwin.model.state import Reason
-from gridtwin.topology.cells import CONTRADICTED, INFERRED, NO_EVIDENCE, OBSERVED, TOPOLOGY_UNKNOWN, write_unknown
+from gridtwin.topology.cells import (
+    CONTRADICTED,
+    INFERRED,
+    NO_EVIDENCE,
+    OBSERVED,
+    TOPOLOGY_UNKNOWN,
+    UNOBSERVABLE,
+    withhold_flow,
+    write_unknown,
+)
 from gridtwin.topology.connectivity import (
     FRESH,
     OVERRIDE,
@@ -24,7 +33,7 @@ from gridtwin.topology.connectivity import (
 )
 from gridtwin.topology.frames import is_usable
 from gridtwin.topology.layout import BRANCH_END, CLOSED, OPEN, UNKNOWN, AreaTables, Group, Scratch
-from gridtwin.topology.nodes import mark_borders
+from gridtwin.topology.nodes import mark_borders, withhold_node
 from gridtwin.topology.positions import (
     CONFLICT,
     CRITICAL,
@@ -50,11 +59,28 @@ def _get_power_age(terminal: RecordArray, readings: Readings) -> int:
 
 
 @compile_helper
+def _trace_supplies(group: Group, scratch: Scratch, reports: RecordArray) -> None:
+    """Trace the switches that may be closed, and set `is_needed` of the components with a branch or a source."""
+    visits = scratch.visits
+    read_positions(group, scratch, reports)
+    trace_components(group, scratch, True)
+    for node in range(len(group.nodes)):
+        visits[node].is_needed = False
+    for terminal in group.terminals:
+        visits[visits[terminal.node].component].is_needed |= terminal.kind == BRANCH_END or terminal.is_source
+
+
+@compile_inline
+def _is_isolated(component: RecordArray) -> bool:
+    """Return whether no power can flow at the terminals of `component`. It follows `_trace_supplies`."""
+    return bool(not component["is_needed"] or component["terminal_count"] == 1)
+
+
+@compile_helper
 def _select_paths(group: Group, scratch: Scratch, reports: RecordArray, origin: int, age_us: int) -> None:
     """Set `verdicts` for the switches on the paths by which power could reach or leave the component `origin`.
 
-    They cross no opening that a crew has reported after the reading with `age_us`. `is_needed` marks the components
-    with a branch or a source.
+    They cross no opening that a crew has reported after the reading with `age_us`. It follows `_trace_supplies`.
     """
     visits, is_selected, is_growing = scratch.visits, scratch.verdicts, True
     is_selected[: len(group.switches)] = False
@@ -115,17 +141,10 @@ def find_refuted_openings(tables: AreaTables, scratch: Scratch, readings: Readin
     visits, reports, is_found = scratch.visits, readings.reports, False
     for group_index in range(len(tables.groups)):
         group = get_group(tables, group_index)
-        read_positions(group, scratch, reports)
-        trace_components(group, scratch, True)
-        for node in range(len(group.nodes)):
-            visits[node].is_needed = False
-        for terminal in group.terminals:
-            visits[visits[terminal.node].component].is_needed |= terminal.kind == BRANCH_END or terminal.is_source
+        _trace_supplies(group, scratch, reports)
         for terminal in group.terminals:
             component = int(visits[terminal.node].component)
-            if visits[component].is_needed and visits[component].terminal_count > 1:
-                continue
-            age_us = _get_power_age(terminal, readings)
+            age_us = _get_power_age(terminal, readings) if _is_isolated(visits[component]) else NO_AGE_US
             if age_us == NO_AGE_US or _may_status_explain(group, scratch, reports, component, age_us):
                 continue
             _select_paths(group, scratch, reports, component, age_us)
@@ -133,6 +152,45 @@ def find_refuted_openings(tables: AreaTables, scratch: Scratch, readings: Readin
                 if scratch.verdicts[index] and reports[group.switches[index].breaker].evidence != FRESH:
                     omitted[group.switches[index].breaker], is_found = OPEN, True
     return is_found
+
+
+@compile_helper
+def _has_missing_power(group: Group, scratch: Scratch, readings: Readings, state: StateTables) -> bool:
+    """Return whether the estimate needs, or may need, an injection at a node without equipment."""
+    for node in range(len(group.nodes)):
+        scratch.visits[node].is_marked = False
+    for terminal in group.terminals:
+        scratch.visits[terminal.node].is_marked |= terminal.kind != BRANCH_END
+    for node in range(len(group.nodes)):
+        for cell in state.buses[group.nodes[node].bus, 2:]:
+            is_doubted = cell.reason in (CONTRADICTED, UNOBSERVABLE) or is_significant(cell, readings.min_power_mw)
+            if is_doubted and not scratch.visits[node].is_marked:
+                return True
+    return False
+
+
+@compile_helper
+def _doubt_reported_isolations(group: Group, scratch: Scratch, readings: Readings, state: StateTables) -> None:
+    """Doubt the crew reports that isolate a terminal without a meter, which may be where the missing power flows."""
+    visits, reports = scratch.visits, readings.reports
+    _trace_supplies(group, scratch, reports)
+    for terminal in group.terminals:
+        component, is_doubted = int(visits[terminal.node].component), False
+        if not _is_isolated(visits[component]) or is_usable(readings.quantities, terminal.p_row):
+            continue
+        _select_paths(group, scratch, reports, component, -1)
+        for index in range(len(group.switches)):
+            row = state.breakers[group.switches[index].breaker]
+            if scratch.verdicts[index] and reports[group.switches[index].breaker].evidence == OVERRIDE:
+                if row.reason == _OVERRIDE_REASON:
+                    row.position, row.label, row.reason, row.flags = UNKNOWN, 0, CONTRADICTED, 0
+                    row.evidence_age_us = NO_AGE_US
+                withhold_flow(state.branches, group.switches[index].branch, TOPOLOGY_UNKNOWN)
+                is_doubted = True
+        for node in range(len(group.nodes) if is_doubted else 0):
+            bus = group.nodes[node].bus
+            if visits[visits[node].component].is_marked and state.energized[bus].label == INFERRED:
+                withhold_node(state, bus, TOPOLOGY_UNKNOWN)
 
 
 @compile_inline
@@ -280,6 +338,8 @@ def review_switchyards(
     """
     for group_index in range(len(tables.groups)):
         group = get_group(tables, group_index)
+        if _has_missing_power(group, scratch, readings, state):
+            _doubt_reported_isolations(group, scratch, readings, state)
         _review_openings(group, scratch, readings, omitted, state)
         _review_closings(group, scratch, readings, omitted, state)
         _flag_assumed_supplies(group, scratch, readings, state)

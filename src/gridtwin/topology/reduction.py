@@ -136,7 +136,7 @@ class Reduction:
             reports, rows = reports.copy(), [item.row for item in unapplied]
             reports["evidence"][rows], omitted[rows] = Evidence.EXPIRED, [item.position for item in unapplied]
         readings = Readings(quantities, reports, self._min_power_mw, as_of_us)
-        return self.groups.switchyards.omit_refuted_openings(area, self._scratch, readings, omitted), omitted
+        return self.groups.switchyards.omit_refuted_openings(area, self._scratch, readings, frame, omitted), omitted
 
     def reduce_frame(self, area: int, frame: Frame, needs: ByteArray) -> Frame:
         """`needs` has an item for each group of the grid. Those of `area` are set to what the frame shows."""

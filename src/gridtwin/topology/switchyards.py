@@ -1,5 +1,7 @@
 """The tables of the switchyards that `assumptions` reviews, and the calls of its kernels."""
 
+import itertools
+
 import numpy as np
 
 from gridtwin.arrays import ByteArray, RecordArray
@@ -26,7 +28,7 @@ _RESIDUAL_REASONS = RejectionReason.RESIDUAL, RejectionReason.REVERSED, Rejectio
 
 
 class Switchyards(SwitchGraph):
-    """Those with a manual point or a metered switch. The checks of a group decide everything in the others."""
+    """Only those with a manual point, a metered switch or a crew report are reviewed. The others have one group."""
 
     def __init__(self, system: System) -> None:
         ends = get_end_buses(system.grid)
@@ -34,8 +36,10 @@ class Switchyards(SwitchGraph):
         is_switch, is_special = find_switches(system) & (areas[:, 0] == areas[:, 1]), find_metered_branches(system)
         is_special[system.breakers.branch_index[find_manual_breakers(system)]] = True
         count, component = find_components(len(system.grid.buses), *ends[is_switch].T)
-        is_selected = np.bincount(component[ends[is_switch & is_special, 0]], minlength=count) > 0
-        super().__init__(system, is_switch, component, is_selected)
+        super().__init__(system, is_switch, component, np.bincount(component, minlength=count) > 1)
+        self._is_special = np.bincount(self.switch_group, is_special[self.switch_branch], len(self.groups)) > 0
+        self._breaker_group = np.full(len(system.breakers), -1, np.int32)
+        self._breaker_group[self.switch_breaker] = self.switch_group
         branch, side = np.nonzero(~is_switch[:, None] & (self.bus_group >= 0)[ends])
         injections = np.flatnonzero(find_injection_buses(system) & (self.bus_group >= 0))
         bus = np.concatenate([ends[branch, side], injections]).astype(np.int32)
@@ -46,20 +50,29 @@ class Switchyards(SwitchGraph):
         terminals["node"], terminals["is_source"] = self._bus_node[bus], find_source_buses(system.grid)[bus]
         terminals["p_row"], terminals["q_row"] = map_power_readings(system, bus, branch, side)
         shared = self.nodes, self.links, self.switches, terminals, np.zeros(0, layout.SECTION_DTYPE)
-        rows, flags, positions = np.zeros(0, np.int32), np.zeros(0, np.bool_), np.zeros(0, np.uint8)
+        unused = [np.zeros(0, dtype) for dtype in (np.int32, np.int32, np.int32, np.int32, np.bool_, np.uint8)]
         self._areas = [
-            layout.AreaTables(groups, *shared, rows, rows, rows, rows, flags, positions)
-            for groups in np.split(self.groups, self.group_start[1:-1])
+            layout.AreaTables(self.groups[start:stop][self._is_special[start:stop]], *shared, *unused)
+            for start, stop in itertools.pairwise(self.group_start.tolist())
         ]
 
+    def _select_tables(self, area: int, frame: Frame) -> layout.AreaTables:
+        if not frame.reports:
+            return self._areas[area]
+        start, stop = self.group_start[area : area + 2]
+        groups = self._breaker_group[self.system.partition.breaker_start[area] :][[item.row for item in frame.reports]]
+        is_selected = self._is_special[start:stop].copy()
+        is_selected[groups[groups >= 0] - start] = True
+        return self._areas[area]._replace(groups=self.groups[start:stop][is_selected])
+
     def omit_refuted_openings(
-        self, area: int, scratch: layout.Scratch, readings: Readings, omitted: ByteArray
+        self, area: int, scratch: layout.Scratch, readings: Readings, frame: Frame, omitted: ByteArray
     ) -> Readings:
         """Return `readings` without the assumed and crew-reported openings of which a meter refutes at least one.
 
         Each of these breakers gets OPEN in `omitted`.
         """
-        tables = self._areas[area]
+        tables = self._select_tables(area, frame)
         if not len(tables.groups) or not assumptions.find_refuted_openings(tables, scratch, readings, omitted):
             return readings
         reports = readings.reports.copy()
@@ -75,7 +88,7 @@ class Switchyards(SwitchGraph):
         omitted: ByteArray,
         state: StateTables,
     ) -> None:
-        if len((tables := self._areas[area]).groups):
+        if len((tables := self._select_tables(area, frame)).groups):
             reports = np.ascontiguousarray(frame.breakers, BREAKER_EVIDENCE_DTYPE)
             assumptions.review_switchyards(tables, scratch, readings, reports, omitted, state)
 
