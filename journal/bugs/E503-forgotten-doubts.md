@@ -22,4 +22,4 @@ without its `loss_of_supply` alarm. A disconnector cannot interrupt a load, so o
 **Cost.** The breaker of a second injection is now doubted when that injection stops by itself, as the first one's already was. A late reading anywhere in
 the voltage level withholds a switch's crew report until its review. The section takes 20 bytes for each doubted, dead or silent injection; 0.5.0 ignores it.
 `benchmarks.measure_substations` (4,750 buses, every switch with a status, two alternating runs on shared cores) took 7.2 and 6.8 ms in `expand_state`, against 11.9 and 8.6 ms on 0.5.0;
-its bus-branch reference differed by a fifth too, so that shows no slowdown, and no gain.
+its bus-branch reference differed by a fifth too, so that shows no slowdown, and no gain. Building the tables of all switchyards later raised the start's `SwitchGroups` from about 50 to 101 ms, in one run on busier cores.

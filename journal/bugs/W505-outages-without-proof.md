@@ -20,7 +20,7 @@ Treating every tie as a supply would need no exchange, but a radial load beyond 
 ## Measurements
 
 `tests/topology/scenarios.py` draws substations on IEEE 14 with 30% or all of the disconnectors without a sensor, and four switching steps for each seed.
-Seeds 200 to 1,199, which were also used to find the faults of the first fix:
+Seeds 200 to 1,199, which were also used to find the faults of the first fix, before the last two changes of [E501](E501-assumptions-as-evidence.md):
 
 | | 0.5.0 | Now |
 |---|---|---|
@@ -36,3 +36,5 @@ Seeds 200 to 1,199, which were also used to find the faults of the first fix:
 The unused seeds 2,000 to 6,999 gave 4 with a wrong position, 3 with a wrong `energized`, and **6 with a false "de-energized"**, so the aim of none is missed.
 Each of the six is `critical`, and rests on a wrong status or an outdated crew report beside unmetered injections (5197, 5209, 5930, 6738), or on a node without any power
 (5144, 5410). A history without a fault probably fits their readings, by other loads or unreported switching. The oracle varies neither, so that is not shown.
+After the next change, the unused seeds 10,000 to 14,999 gave 7 with a wrong position, 1 with a wrong `energized` and 5 with a false "de-energized". The last change fixes one
+of those five (11286); the other four are `critical`, and rest on a wrong status or crew report.
