@@ -50,9 +50,10 @@ class Switchyards(SwitchGraph):
         terminals["node"], terminals["is_source"] = self._bus_node[bus], find_source_buses(system.grid)[bus]
         terminals["p_row"], terminals["q_row"] = map_power_readings(system, bus, branch, side)
         shared = self.nodes, self.links, self.switches, terminals, np.zeros(0, layout.SECTION_DTYPE)
-        unused = [np.zeros(0, dtype) for dtype in (np.int32, np.int32, np.int32, np.int32, np.bool_, np.uint8)]
+        rows, flags, positions = np.zeros(0, np.int32), np.zeros(0, np.bool_), np.zeros(0, np.uint8)
+        tables = layout.AreaTables(self.groups, *shared, rows, rows, rows, rows, flags, positions)
         self._areas = [
-            layout.AreaTables(self.groups[start:stop][self._is_special[start:stop]], *shared, *unused)
+            tables._replace(groups=self.groups[start:stop][self._is_special[start:stop]])
             for start, stop in itertools.pairwise(self.group_start.tolist())
         ]
 
