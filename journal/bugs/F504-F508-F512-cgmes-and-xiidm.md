@@ -11,7 +11,7 @@
 | F511 | kW counted as MW | The multiplier was read and not used | Multiplier and radians are part of `scale`; an unknown multiplier skips the sensor, with a report |
 | F512 | A ratio tap's sensor selected phase steps | The measured tap changer was ignored | Its `PowerSystemResource` must be the tabulated one, unless the winding has only one |
 
-Two more of the kind were found afterwards. A voltage level without a busbar section, such as a ring bus, had no voltage limits; its equipment's nodes now have the stated ones.
+Three more of the kind were found afterwards. A DC line had its inverter's losses twice, and neither its own nor the rectifier's. A voltage level without a busbar section, such as a ring bus, had no voltage limits; its equipment's nodes now have the stated ones.
 And comparing the equipment of public CGMES files with pypowsybl's network showed converters that it omits, one of them scheduled at 100 MW. Connected equipment that is omitted is now
 an error, unless it lies wholly at boundary points or at one node. Switches and equivalent injections are not compared.
 

@@ -361,3 +361,11 @@ def test_cgmes_equipment_that_pypowsybl_omits_is_refused_if_connected(tmp_path, 
             target.writestr(name, text)
     with pytest.raises(InvalidInputError, match="VsConverter 'converter'") if is_connected else nullcontext():
         read_model(tmp_path / "grid.zip")
+
+
+def test_dc_line_delivers_its_setpoint_less_all_losses(tmp_path):
+    network = pypowsybl.network.create_four_substations_node_breaker_network()
+    network.update_vsc_converter_stations(id=["VSC1", "VSC2"], loss_factor=[20.0, 10.0])
+    network.update_hvdc_lines(id="HVDC1", target_p=100.0, r=25.0, nominal_v=400.0)
+    generators = read_model(save_network(network, tmp_path, ".xiidm")).grid.generators
+    assert generators.p_mw[np.isin(generators.source_id, [b"VSC1", b"VSC2"])] == pytest.approx([-100, (80 - 1) * 0.9])

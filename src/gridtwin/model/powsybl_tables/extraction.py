@@ -44,7 +44,7 @@ _COLUMNS = {
     "lcc_converter_stations": f"{_INJECTION} power_factor loss_factor",
     "vsc_converter_stations": f"{_INJECTION} {_REGULATION} loss_factor target_q voltage_regulator_on "
     "min_q_at_target_p max_q_at_target_p",
-    "hvdc_lines": "converters_mode target_p converter_station1_id converter_station2_id",
+    "hvdc_lines": "r nominal_v converters_mode target_p converter_station1_id converter_station2_id",
     "shunt_compensators": f"{_INJECTION} g b section_count",
     "linear_shunt_compensator_sections": "g_per_section b_per_section max_section_count",
     "non_linear_shunt_compensator_sections": "g b",

@@ -95,7 +95,7 @@ def _mark_slacks(builder: GridBuilder, tables: Tables, nodes: Nodes) -> None:
 
 
 def _add_converters(builder: GridBuilder, tables: Tables, nodes: Nodes, name: str) -> TextArray:
-    """The rectifier draws the line's setpoint, and the inverter delivers it less both stations' losses."""
+    """The rectifier draws the line's setpoint, and the inverter delivers it less all losses."""
     table, lines, bus = tables[name], tables["hvdc_lines"], nodes.get_buses(name)
     row, is_found = find_rows(
         np.concatenate([lines["converter_station1_id"], lines["converter_station2_id"]]), table["id"]
@@ -103,7 +103,10 @@ def _add_converters(builder: GridBuilder, tables: Tables, nodes: Nodes, name: st
     line, is_first = row % max(len(lines["id"]), 1), row < len(lines["id"])
     is_rectifier = np.append(lines["converters_mode"] == b"SIDE_1_RECTIFIER_SIDE_2_INVERTER", True)[line] == is_first
     p_mw = np.nan_to_num(np.append(lines["target_p"], 0.0)[line]) * is_found
-    p_mw *= np.where(is_rectifier, -1, (1 - table["loss_factor"] / 100) ** 2)
+    efficiency = 1 - table["loss_factor"] / 100
+    dc_mw = np.bincount(line, p_mw * efficiency * is_rectifier)[line]
+    loss_mw = np.append(lines["r"] / lines["nominal_v"] ** 2, 0.0)[line] * dc_mw**2
+    p_mw = np.where(is_rectifier, -p_mw, (dc_mw - loss_mw) * efficiency) * is_found
     is_lcc = "power_factor" in table
     q_mvar = -np.abs(p_mw * np.tan(np.arccos(table["power_factor"]))) if is_lcc else table["target_q"]
     power_mva = table.get("injection_mva", p_mw + 1j * np.nan_to_num(q_mvar))
