@@ -7,6 +7,7 @@ name their elements by permanent keys, so that they apply to another model and t
 import itertools
 import math
 import struct
+from collections.abc import Callable, Iterable, Mapping
 from enum import IntEnum
 from typing import NamedTuple
 
@@ -97,7 +98,7 @@ _DTYPES = _BREAKER_DTYPE, _BUS_DTYPE, _QUANTITY_DTYPE, _SETTING_DTYPE, _CHANGE_D
 
 
 class Section(IntEnum):
-    """An optional part of a checkpoint. The numbers are stored: append only."""
+    """An optional array of records with permanent keys. The numbers are stored: append only."""
 
     UNCONFIRMED_VALUES = 1
     """`confirmation.DOUBT_DTYPE`."""
@@ -110,7 +111,7 @@ class Section(IntEnum):
     """See `topology.injections`."""
 
 
-def encode_section(section: Section, payload: bytes) -> bytes:
+def encode_section(section: int, payload: bytes) -> bytes:
     """Return the bytes to append to a checkpoint. An empty `payload` needs none."""
     if not payload:
         return b""
@@ -119,14 +120,46 @@ def encode_section(section: Section, payload: bytes) -> bytes:
 
 def read_section(checkpoint: bytes, section: Section) -> bytes:
     """Return the payload of `section`. It is empty if `checkpoint` is, or lacks the section."""
-    offset = _find_offsets(checkpoint)[-1] if checkpoint else 0
+    return _read_sections(checkpoint).get(section, b"")
+
+
+def _read_sections(checkpoint: bytes) -> dict[int, bytes]:
+    offset, sections = _find_offsets(checkpoint)[-1] if checkpoint else 0, {}
     while offset < len(checkpoint):
         _, number, size = _SECTION_HEADER.unpack_from(checkpoint, offset)
         offset += _SECTION_HEADER.size
-        if number == section:
-            return checkpoint[offset : offset + size]
+        sections[number] = checkpoint[offset : offset + size]
         offset += size + -size % 8
-    return b""
+    return sections
+
+
+def _read_tables(checkpoint: bytes) -> list[RecordArray]:
+    """Return one table for each of _DTYPES, and the keys of the suspected buses."""
+    bounds = zip(itertools.pairwise(_find_offsets(checkpoint)), (*_DTYPES, np.dtype("<i8")), strict=True)
+    return [np.frombuffer(checkpoint[start:stop], dtype) for (start, stop), dtype in bounds]
+
+
+def merge_checkpoints(
+    checkpoints: Iterable[bytes],
+    convert_quantities: Callable[[RecordArray], RecordArray],
+    section_converters: Mapping[int, Callable[[bytes], bytes]],
+) -> bytes:
+    """Return one checkpoint with all records of `checkpoints`, and the as-of time and rate of the first that has any.
+
+    `convert_quantities` is applied to each table whose keys are `CheckpointKeys.quantities`.
+    """
+    if not (checkpoints := [item for item in checkpoints if item]):
+        return b""
+    tables = [np.concatenate(parts) for parts in zip(*map(_read_tables, checkpoints), strict=True)]
+    tables[2:5] = map(convert_quantities, tables[2:5])
+    _, times_us, report_flags, rates, *_ = zip(*map(_HEADER.unpack_from, checkpoints), strict=True)
+    parts = [_HEADER.pack(FORMAT_VERSION, times_us[0], any(report_flags), rates[0], *map(len, tables[:-1]))]
+    parts += [table.tobytes() for table in tables]
+    sections = [_read_sections(item) for item in checkpoints]
+    for number in sorted({number for item in sections for number in item}):
+        payload = b"".join(item.get(number, b"") for item in sections)
+        parts.append(encode_section(number, section_converters.get(number, bytes)(payload)))
+    return b"".join(parts)
 
 
 def read_status_doubts(checkpoint: bytes) -> RecordArray:
@@ -250,12 +283,7 @@ class CheckpointCodec(Struct):
 
     def load_checkpoint(self, history: AreaHistory, checkpoint: bytes, keys: CheckpointKeys | None = None) -> int:
         """Return the checkpoint's as-of time. `keys` replace those of the area's own system."""
-        breakers, buses, quantities, positions, changes, suspected_keys = (
-            np.frombuffer(checkpoint[start:stop], dtype)
-            for (start, stop), dtype in zip(
-                itertools.pairwise(_find_offsets(checkpoint)), (*_DTYPES, np.dtype("<i8")), strict=True
-            )
-        )
+        breakers, buses, quantities, positions, changes, suspected_keys = _read_tables(checkpoint)
         _, as_of_us, has_report, rate, *_ = _HEADER.unpack_from(checkpoint)
         tables, keys, (operations, settings, failures, openings) = self._tables, keys or self._keys, history
 
