@@ -8,6 +8,7 @@ import pytest
 from gridtwin.client.gateway_readings import ReadingBuffer
 from gridtwin.client.spool_repetitions import RepetitionFile
 from gridtwin.errors import InvalidInputError
+from gridtwin.model.sensors import Quality
 from gridtwin.protocol.batch import READING_DTYPE
 from gridtwin.protocol.gateway import SensorTable
 from tests.telemetry.support import NOW_US, OPEN
@@ -86,3 +87,18 @@ async def test_a_trip_that_is_four_hours_late_retracts_every_false_repetition(tm
     buffer.add_reading("cb", "open", trip_us, 0, end_us)
     assert len(false_times_us) > 1500
     assert {item.event_time_us for item in buffer._readings if item.value == OPEN} == {trip_us, *false_times_us}
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_redefinition_ends_the_use_of_an_analog_report_once(is_restarted):
+    buffer = ReadingBuffer(SensorTable(["p", "q"], [], []), NOW_US)
+    if not is_restarted:
+        buffer.add_reading("p", 25.0, NOW_US, 0, NOW_US)
+        buffer.take_batches(NOW_US, NOW_US - 1, 0)
+    for ids, expected in ((["", "q", "p"], [0]), (["", "q", "p", "v"], []), (["p", "q", "", "v"], [2])):
+        buffer.set_sensors(SensorTable(ids, [], []), NOW_US + 10)
+        batches = buffer.take_batches(NOW_US + 10, NOW_US, 0).claimed
+        readings = [item for batch in batches for item in np.frombuffer(batch.body, READING_DTYPE).tolist()]
+        assert [(index, stamp & 0xFF) for index, _, stamp in readings] == [
+            (index, Quality.COMMUNICATION_LOST) for index in expected
+        ]

@@ -106,6 +106,7 @@ class ReadingBuffer:
         """Of the positions that await a repetition."""
         self._newest_times_us = array.array("q")
         """By wire index. Only a later reading replaces that one in the cluster."""
+        self._wire_indices: dict[str, int] = {}
         self._sensor_ids: list[str] = []
         """By wire index, also where a redefinition has since given the ID to another."""
         self._integrity_time_us = self._gap_end_us = now_us
@@ -116,6 +117,7 @@ class ReadingBuffer:
         self.sensors = sensors
         self.sensor_table_hash = sensors.compute_hash()
         self.definitions_hash = hash_definitions(sensors.definitions)
+        previous_indices = self._wire_indices.values()
         self._wire_indices = {sensor_id: index for index, sensor_id in enumerate(sensors.ids) if sensor_id}
         self._breakers = frozenset(sensors.breakers)
         self._on_change_breakers = frozenset(sensors.on_change_breakers)
@@ -127,9 +129,10 @@ class ReadingBuffer:
         self._traits = np.array([0 if sensor_id else HAS_RULES for sensor_id in sensors.ids], np.uint8)
         self._traits[sensors.on_change_breakers] |= HAS_RULES
         self._traits[sensors.breakers] |= IS_BREAKER
-        for index in [index for index in self._positions if not sensors.ids[index]]:
-            # Its ID now names another wire index. If the change is undone, the last position must not count again.
-            self._void_sensor(index, self._positions[index].reading.value, Quality.COMMUNICATION_LOST, now_us)
+        for index in (index for index in previous_indices if not sensors.ids[index]):
+            # Its ID now names another wire index. If the change is undone, the last report must not count again.
+            value = self._positions[index].reading.value if index in self._positions else 0.0
+            self._void_sensor(index, value, Quality.COMMUNICATION_LOST, now_us)
         self._positions = {index: item for index, item in self._positions.items() if index in self._on_change_breakers}
 
     def __len__(self) -> int:
