@@ -6,6 +6,8 @@ each such pair, a point, is one sensor for ever. In a cluster's first model, eve
 
 from dataclasses import dataclass, field
 
+import numpy as np
+
 from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array, TextArray
 from gridtwin.model.grid import create_undeclared_column, expand_undeclared_column
 
@@ -52,10 +54,20 @@ class BranchKeys:
     """Of a retired branch, as it was last; otherwise NaN."""
     circuit_id: FloatArray = field(default_factory=create_undeclared_column)
     """What `list_circuit_ids` gave when the key was created. NaN in a first model, and in one of release 0.4.0."""
+    initial_from_bus_id: FloatArray = field(default_factory=create_undeclared_column)
+    initial_to_bus_id: FloatArray = field(default_factory=create_undeclared_column)
+    """As when the key was created, if the end's node has got another ID since; otherwise NaN."""
 
     def __post_init__(self) -> None:
-        for name in ("resistance_pu", "reactance_pu", "circuit_id"):
+        for name in ("resistance_pu", "reactance_pu", "circuit_id", "initial_from_bus_id", "initial_to_bus_id"):
             expand_undeclared_column(self, name, len(self))
+
+    def list_initial_ends(self) -> Int64Array:
+        """Return the bus IDs with which each key was created, in shape (len(self), 2)."""
+        ends = np.column_stack([self.from_bus_id, self.to_bus_id])
+        initial = np.column_stack([self.initial_from_bus_id, self.initial_to_bus_id])
+        ends[~np.isnan(initial)] = initial[~np.isnan(initial)]
+        return ends
 
     def __len__(self) -> int:
         return len(self.from_bus_id)

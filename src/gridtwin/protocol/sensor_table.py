@@ -43,7 +43,7 @@ def list_circuit_ids(system: System) -> FloatArray:
     """
     keys, branches = get_keys(system), system.grid.branches
     table = keys.branches
-    rows = np.column_stack([table.from_bus_id, table.to_bus_id, table.resistance_pu, table.reactance_pu])
+    rows = np.column_stack([table.list_initial_ends(), table.resistance_pu, table.reactance_pu])
     rows[keys.branch_key, 2], rows[keys.branch_key, 3] = branches.resistance_pu, branches.reactance_pu
     _, groups, counts = np.unique(rows[:, :2], axis=0, return_inverse=True, return_counts=True)
     circuit_ids = np.nan_to_num(table.circuit_id)
@@ -74,7 +74,7 @@ class Definitions:
         self._element_keys = np.concatenate(element_keys)
         self._sides = np.concatenate([get_element_sides(system.grid, system.sensors), keys.retired.side[::-1]])
         circuit_ids = list_circuit_ids(system).astype(np.int64)
-        self._circuits = np.column_stack([keys.branches.from_bus_id, keys.branches.to_bus_id, circuit_ids])
+        self._circuits = np.column_stack([keys.branches.list_initial_ends(), circuit_ids])
 
     def list_definitions(self, gateway_key: int) -> list[str]:
         """Return one for each wire index."""
