@@ -24,6 +24,9 @@ def apply_model(
     timeout_s: Annotated[float, typer.Option(min=0, help="How long to wait for the nodes.")] = 120.0,
     frequency_hz: Annotated[float | None, typer.Option(help="For a model that needs one and has none.")] = None,
     end_overrides: Annotated[bool, typer.Option("--end-overrides", help="Apply even if overrides end.")] = False,
+    end_doubts: Annotated[
+        bool, typer.Option("--end-doubts", help="Apply even if contradicted breakers lose their sensors.")
+    ] = False,
 ) -> None:
     """Change the model of a running cluster at one version boundary. Applying the old files undoes a change."""
     import asyncio
@@ -33,8 +36,9 @@ def apply_model(
     from gridtwin.log.administration import fetch_memberships
     from gridtwin.model.catalog import PointCatalog
     from gridtwin.model.importers.system import read_cluster_model
-    from gridtwin.rollout.apply import ModelRollout
+    from gridtwin.rollout.apply import GuardWithCheck, ModelRollout
     from gridtwin.rollout.difference import compare_models, format_differences
+    from gridtwin.rollout.doubts import DoubtGuard
     from gridtwin.rollout.overrides import OverrideGuard
     from gridtwin.rollout.stamps import choose_stamp_us, read_partner_state, read_stamp
     from gridtwin.rollout.successor import build_successor
@@ -54,6 +58,15 @@ def apply_model(
             raise InvalidInputError(
                 f"the change would end {len(lines)} overrides, so nothing was changed; tell their authors, "
                 "pass --end-overrides, and have those that still hold entered again"
+            )
+
+    def review_ended_doubts(lines: list[str]) -> None:
+        typer.echo("\n".join([f"doubts: {len(lines)} end", *lines]))
+        if not dry_run and not end_doubts:
+            raise InvalidInputError(
+                f"the change would trust the positions of {len(lines)} contradicted breakers, so nothing was changed; "
+                "keep their sensors, or have them inspected and give the model their true status. If a report is "
+                "right, pass --end-doubts"
             )
 
     async def add_missing_profiles(cluster: Connections, rollout: ModelRollout, system: "System") -> None:
@@ -81,6 +94,8 @@ def apply_model(
         typer.echo("\n".join(format_differences(differences)))
         overrides = OverrideGuard(context, base, previous, system, review_ended_overrides)
         await rollout.retry_request(overrides.review_overrides)
+        doubts = DoubtGuard(context, previous, system, review_ended_doubts)
+        await rollout.retry_request(doubts.review_doubts)
         if dry_run:
             typer.echo("Dry run: the model is valid, and nothing was changed")
             return
@@ -90,7 +105,7 @@ def apply_model(
         own = await rollout.retry_request(lambda: read_stamp(context))
         partner_state = await rollout.retry_request(lambda: read_partner_state(context))
         stamp_us = choose_stamp_us(own.stamp_us, partner_state, context.clock.get_time_us())
-        activation = await rollout.apply_model(base, system, overrides, stamp_us)
+        activation = await rollout.apply_model(base, system, GuardWithCheck(overrides, doubts.review_doubts), stamp_us)
         typer.echo(f"Model {system.content_hash} is active from version {activation.first_version}")
         if (partner := cluster.security.credentials.registry.partner) is not None:
             typer.echo(
