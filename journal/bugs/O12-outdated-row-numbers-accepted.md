@@ -6,7 +6,7 @@ sensor list put 12 sensors on the wrong branches.
 **Cause.** Only a renumbered branch that had no sensor left was suspected. Generators and shunts were not checked.
 
 **Fix.** A sensor that keeps its `element_id` while its branch, generator or shunt remains under another ID is refused.
-Units of one bus that only exchange their rows cannot be told apart, and are not detected.
+Units of one bus that exchange their rows are recognized by their power limits or steps. Those with equal ones are not detected.
 
 **Test.** tests/rollout/test_successor.py.
 

@@ -193,6 +193,20 @@ def test_outdated_generator_numbers_are_refused(tmp_path):
     assert not len(build_successor(old, *import_plant(tmp_path, [7, 5], [2, 1])).keys.retired)
 
 
+def test_outdated_numbers_of_units_that_exchange_their_rows_at_one_bus_are_refused(tmp_path):
+    def import_units(capacities_mw, sensor_units):
+        grid, sensors = import_plant(tmp_path, [5, 5], sensor_units)
+        grid.generators.max_p_mw[:2] = capacities_mw
+        return grid, sensors
+
+    old = build_system(*import_units([10, 200], [1, 2]), 1)
+    with pytest.raises(InvalidInputError, match="still has element_id=2, but its generator at bus 5 has another ID"):
+        build_successor(old, *import_units([200, 10], [1, 2]))
+    exchanged = build_successor(old, *import_units([200, 10], [2, 1]))
+    assert compare_models(old, build_successor(exchanged, *import_units([10, 200], [1, 2]))) == []
+    assert not len(build_successor(old, *import_units([200, 200], [1, 2])).keys.retired)
+
+
 def test_outdated_branch_numbers_are_refused_although_every_branch_keeps_a_sensor(tmp_path):
     grid, sensors = import_case(tmp_path, False, 0)
     order = np.arange(len(grid.branches))

@@ -8,8 +8,11 @@ from gridtwin.model.catalog import get_branch_keys, get_element_keys, get_elemen
 from gridtwin.model.grid import Grid
 from gridtwin.model.sensors import ELEMENT_TYPES, ElementType, Sensors
 from gridtwin.model.system import System
-from gridtwin.model.tables import find_rows
+from gridtwin.model.tables import find_rows, select_rows
 from gridtwin.model.validation import get_element_ids
+
+_Unit = tuple[int, int]
+"""The ID of a generator or shunt, and that of its bus."""
 
 
 def refuse_stale_sensors(previous: System, grid: Grid, sensors: Sensors, branch_key: IndexArray) -> None:
@@ -27,9 +30,34 @@ def refuse_stale_sensors(previous: System, grid: Grid, sensors: Sensors, branch_
         new_units = set(zip(new_id.tolist(), grid.buses.id[new_bus].tolist(), strict=True))
         buses_with_new_ids = {bus_id for _, bus_id in new_units.difference(old_units)}
         is_renumbered = np.array([unit not in new_units and unit[1] in buses_with_new_ids for unit in old_units], bool)
+        exchanged_units = _find_exchanged_units(old_grid, grid, unit_type)
+        is_renumbered |= np.array([unit in exchanged_units for unit in old_units], bool)
         if (row := _find_stale_sensor(previous, grid, sensors, unit_type, is_renumbered, branch_key)) is not None:
             (unit_id, bus_id), name = old_units[old_sensors.element_index[row]], unit_type.name.lower()
             raise _create_error(old_sensors.id[row], unit_id, f"its {name} at bus {bus_id} has another ID now", name)
+
+
+def _find_exchanged_units(old_grid: Grid, grid: Grid, unit_type: ElementType) -> set[_Unit]:
+    """Return the units whose limits or steps have changed, and now belong to another changed unit of their bus."""
+    old, new = _list_unit_parameters(old_grid, unit_type), _list_unit_parameters(grid, unit_type)
+    added = {(unit[1], parameters) for unit, parameters in new.items() if old.get(unit) != parameters}
+    return {unit for unit, parameters in old.items() if new.get(unit) != parameters and (unit[1], parameters) in added}
+
+
+def _list_unit_parameters(grid: Grid, unit_type: ElementType) -> dict[_Unit, bytes]:
+    """Omit the generators with a source ID, since a reordering does not change their IDs."""
+    if unit_type == ElementType.GENERATOR:
+        table = select_rows(grid.generators, grid.generators.source_id == b"")
+        ids, bus_index = table.id, table.bus_index
+        rows = np.column_stack([table.min_p_mw, table.max_p_mw, table.min_q_mvar, table.max_q_mvar])
+    else:
+        steps = grid.shunt_steps
+        ids, bus_index = steps.shunt_id, steps.bus_index
+        rows = np.column_stack([steps.step, steps.conductance_pu, steps.susceptance_pu])
+    parameters: dict[_Unit, bytes] = {}
+    for unit_id, bus_id, row in zip(ids.tolist(), grid.buses.id[bus_index].tolist(), rows, strict=True):
+        parameters[unit_id, bus_id] = parameters.get((unit_id, bus_id), b"") + row.tobytes()
+    return parameters
 
 
 def _find_stale_sensor(
