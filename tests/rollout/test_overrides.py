@@ -117,7 +117,9 @@ async def test_undoing_a_change_revives_no_ended_override(cluster):
     await client.report_breaker(kept_id, "open", reason="kept", duration_s=3600)
     model = cluster.original.remove_sensors(cluster.original.sensors.id == ended_id.encode())
     await cluster.apply_model(model, "--end-overrides")
-    await cluster.apply_model(cluster.original)
+    status, output = await run_command(*cluster.list_arguments(cluster.original))
+    assert (status, f"suppression of {ended_id} by first: 'ended too'" in output) == (1, True), output
+    await cluster.apply_model(cluster.original, "--end-overrides")
     assert await cluster.list_reasons(ended_id, kept_id) == ["kept"]
     await client.report_breaker(ended_id, "open", reason="again", duration_s=3600)
     assert await cluster.list_reasons(ended_id) == ["again"]
