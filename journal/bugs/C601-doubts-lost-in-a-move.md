@@ -15,6 +15,6 @@ A version can refer to only one unread part for an area. So the generation that 
 the sources (pipeline/moved_elements.py). If it cannot, the activation fails and the old model stays. Storing several references
 would have changed the format of parts.
 
-**Test.** tests/rollout/test_handovers.py.
+**Test.** tests/rollout/test_handovers.py, and test_moved_doubts.py for the worker.
 
 **Cost.** A worker whose area gains elements reads their earlier parts before the model's first version. Not measured at full size.

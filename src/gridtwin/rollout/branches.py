@@ -12,14 +12,14 @@ from functools import cached_property
 
 import numpy as np
 
-from gridtwin.arrays import IndexArray
+from gridtwin.arrays import IndexArray, TextArray
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.catalog import get_keys
 from gridtwin.model.grid import Grid, get_end_buses
 from gridtwin.model.keys import BranchKeys, Keys
 from gridtwin.model.sensors import ELEMENT_TYPES, ElementType, Sensors
 from gridtwin.model.system import System
-from gridtwin.model.tables import find_rows
+from gridtwin.model.tables import compute_group_starts, find_rows
 
 Ends = tuple[int, int]
 
@@ -39,14 +39,18 @@ class _Circuits:
             self.rows[self.ends[row]].append(row)
 
     @cached_property
-    def _sensor_branch(self) -> IndexArray:
-        return np.where(ELEMENT_TYPES[self._sensors.kind] == ElementType.BRANCH, self._sensors.element_index, -1)
+    def _sensor_groups(self) -> tuple[TextArray, IndexArray]:
+        """The IDs of the branch sensors in the order of their branches, and each branch's first."""
+        rows = np.flatnonzero(ELEMENT_TYPES[self._sensors.kind] == ElementType.BRANCH)
+        rows = rows[np.argsort(self._sensors.element_index[rows], kind="stable")]
+        return self._sensors.id[rows], compute_group_starts(self._sensors.element_index[rows], len(self.ids))
 
     def get_impedance(self, row: int) -> tuple[float, float]:
         return float(self._branches.resistance_pu[row]), float(self._branches.reactance_pu[row])
 
     def get_sensor_id_set(self, row: int) -> frozenset[bytes]:
-        return frozenset(self._sensors.id[self._sensor_branch == row].tolist())
+        ids, starts = self._sensor_groups
+        return frozenset(ids[starts[row] : starts[row + 1]].tolist())
 
     def get_sensor_ids(self, row: int) -> Hashable:
         return self.get_sensor_id_set(row) or object()
