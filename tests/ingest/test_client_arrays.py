@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from gridtwin.client.gateway_arrays import convert_columns
 from gridtwin.client.gateway_readings import ReadingBuffer
 from gridtwin.errors import InvalidInputError, UnavailableError
-from gridtwin.model.sensors import Position
+from gridtwin.model.sensors import Position, Quality
 from gridtwin.protocol.batch import READING_DTYPE
 from gridtwin.protocol.gateway import SensorTable
 from tests.ingest.harness import wait_until
@@ -64,7 +64,7 @@ def test_an_index_follows_its_sensor_through_a_redefinition():
     buffer = ReadingBuffer(SensorTable(["p"], [], []), NOW_US)
     buffer.set_sensors(SensorTable(["", "p"], [], []), NOW_US)
     buffer.add_columns(convert_columns([0], NOW_US, 5.0, 0), True, NOW_US)
-    assert list_readings(buffer, NOW_US)[1] == [(1, NOW_US, 5.0, 0)]
+    assert list_readings(buffer, NOW_US)[1] == [(0, NOW_US, 0.0, Quality.COMMUNICATION_LOST), (1, NOW_US, 5.0, 0)]
 
 
 @pytest.mark.parametrize("index", [-1, 4])
