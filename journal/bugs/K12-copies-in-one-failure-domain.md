@@ -15,5 +15,7 @@ that requirement. No replacement reduces a group to one domain. Members that sha
 **Tests.** `test_two_members_of_one_domain_acknowledge_nothing_and_get_no_third`, `test_members_that_a_repair_has_left_in_one_domain_move_back`, and
 `tests/log/reconfiguration_simulation.py`.
 
+With the single replica paused, and `replace_after_s = 10`, all 20 acknowledged batches now survive the loss of the site with two replicas.
+
 **Cost.** Only while two members share a domain: each acknowledgement waits for the third, and the shard refuses entries while that one is down, or is between the two epochs of its drain.
 That is still better than two members, which both must run. With three domains the commit rule is unchanged.

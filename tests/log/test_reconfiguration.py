@@ -55,6 +55,7 @@ async def test_a_drain_waits_while_the_others_cannot_commit_together(tmp_path, m
         await wait_until(lambda: cluster.services["c0"]._identity.value.is_drain_requested)
         await asyncio.sleep(0.5)
         await cluster.append("a0", b"on a0 and c0")
+        assert has_members(cluster, "a0", {"a0", "b0", "c0"})
         await wait_until(lambda: get_status().drain_problem == "member b0 does not store entries")
         assert has_members(cluster, "a0", {"a0", "b0", "c0"})
 
