@@ -1,26 +1,10 @@
 """Open bugs of model files. Each is in docs/known-issues.md."""
 
-from dataclasses import replace
-
-import numpy as np
 import pytest
 
 from gridtwin.errors import InvalidInputError
-from gridtwin.model.assembly import build_system
-from gridtwin.model.tables import select_rows
-from gridtwin.rollout.successor import build_successor
 from tests.known_bugs.test_field_faults import mark_open_bug
 from tests.model.test_raw import read_case
-from tests.rollout.test_successor import import_plant
-
-
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="O12: sensors silently count for the other unit")
-def test_outdated_numbers_of_units_at_one_bus_are_refused(tmp_path):
-    grid, sensors = import_plant(tmp_path, [5, 5], [1, 2])
-    grid.generators.max_p_mw[0], order = 500, np.r_[1, 0, 2 : len(grid.generators)]
-    reordered = replace(grid, generators=select_rows(grid.generators, order, id=grid.generators.id))
-    with pytest.raises(InvalidInputError, match="still has element_id"):
-        build_successor(build_system(grid, sensors, 1), reordered, sensors)
 
 
 @mark_open_bug("F520: a RAW tap between two positions renumbers the higher ones")

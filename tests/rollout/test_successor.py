@@ -193,6 +193,14 @@ def test_outdated_generator_numbers_are_refused(tmp_path):
     assert not len(build_successor(old, *import_plant(tmp_path, [7, 5], [2, 1])).keys.retired)
 
 
+def test_outdated_numbers_of_units_at_one_bus_are_refused(tmp_path):
+    grid, sensors = import_plant(tmp_path, [5, 5], [1, 2])
+    grid.generators.max_p_mw[0], order = 500, np.r_[1, 0, 2 : len(grid.generators)]
+    reordered = replace(grid, generators=select_rows(grid.generators, order, id=grid.generators.id))
+    with pytest.raises(InvalidInputError, match="still has element_id"):
+        build_successor(build_system(grid, sensors, 1), reordered, sensors)
+
+
 def test_outdated_numbers_of_units_that_exchange_their_rows_at_one_bus_are_refused(tmp_path):
     def import_units(capacities_mw, sensor_units):
         grid, sensors = import_plant(tmp_path, [5, 5], sensor_units)
