@@ -18,11 +18,14 @@ search, since it needs meters and not isolators.
 
 **Found on the way.** Provenance had no explanation for the reason `assumed`, so the request failed for every switch without a sensor or a crew report.
 
+**Wrong guess.** The first test of expired readings asked a cluster, and got no reading at all: a scan keeps meters for 5 s unless the grid has one with a longer
+limit. On such a plain grid the stale "used" came from the page, which now asks again as soon as the value turns unknown. That part has no test.
+
 **Rejected.** Showing the breakers of a ring as open after a simulated trip. The simulation opens the line at its terminals and keeps the ring closed, so
 those positions would contradict its flows.
 
 **Still open.** Through the API, `open_branch` and `close_branch` act on the branch's terminals and not on its bays.
 
-**Tests.** `tests/console/test_diagrams.py`, `test_imported_substation.py`, and the U511 test in `test_past_views.py`.
+**Tests.** `tests/console/test_diagrams.py`, `test_imported_substation.py`, and `tests/history/test_provenance_sources.py`.
 
 **Cost.** Not measured. A bay is searched when it is displayed, within one substation.

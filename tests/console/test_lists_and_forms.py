@@ -189,10 +189,15 @@ def test_a_what_if_shows_lost_generation_bounds_and_what_only_a_variant_violates
     run_what_if(page, bus_query, f"What if generator {generators.id[row]} trips?")
     outcome = get_section(page, "Simulated outcome")
     expect(outcome).to_contain_text(re.compile(r"Generation lost[\d.]+ MW"))
-    expect(outcome).to_contain_text(re.compile("and more limits are violated.*generator 7 offline: 50.0 MW.*133 %"))
+    substations = system.grid.substations.name[system.grid.buses.substation_index[generators.bus_index]]
+    units = {item: f"{item} at {name.decode()}" for item, name in zip(generators.id.tolist(), substations, strict=True)}
+    expected = f"and more limits are violated.*generator {re.escape(units[7])} offline: 50.0 MW.*133 %"
+    expect(outcome).to_contain_text(re.compile(expected))
     expect(outcome).to_contain_text("Generator 7: online (model)")
     expect(outcome).to_contain_text("cb-supply: closed (supplies an energized bus)")
-    expect(get_section(page, "Generators lost at the end")).to_contain_text(f"Generator {generators.id[row]}tripped")
+    expect(get_section(page, "Generators lost at the end")).to_contain_text(
+        f"Generator {units[generators.id[row]]}tripped"
+    )
     expect(get_section(page, "Near their relay's pickup")).to_contain_text("96 %")
     expect(get_section(page, "Undetermined flows at the end")).to_contain_text("10.0 to 90.0 MW")
     expect(get_section(page, "Spread")).to_contain_text("generation deficit sheds 12.0 MW")

@@ -4,7 +4,8 @@ import json
 import math
 import re
 import time
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
+from urllib.parse import parse_qs, urlsplit
 
 from playwright.sync_api import expect
 
@@ -127,13 +128,15 @@ def test_steps_back_add_up_while_the_past_is_loading(page):
 
 def test_a_step_back_from_the_live_view_ignores_a_refused_time(page):
     """U507"""
+    started_at = datetime.now(UTC)
     open_tab(page, "History")
     page.get_by_label("Time in UTC").fill("2001-01-01T00:00")
     click_button(page, "Go (UTC)")
     expect(page.locator(".banners")).to_contain_text("is before the first version")
     with page.expect_request(re.compile("/v1/history/version")) as request:
         click_button(page, "\N{MINUS SIGN}1 min")
-    assert "time=2001" not in request.value.url
+    [requested] = parse_qs(urlsplit(request.value.url).query)["time"]
+    assert datetime.fromisoformat(requested) > started_at - timedelta(minutes=2)
 
 
 def test_an_operation_after_the_shown_version_is_no_revision_of_it(page, field, system):

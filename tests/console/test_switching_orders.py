@@ -8,7 +8,7 @@ from playwright.sync_api import expect
 from gridtwin.errors import NotFoundError, PermissionDeniedError
 from gridtwin.protocol.names import list_display_names
 from gridtwin.protocol.switching import OrderStep
-from tests.console.pages import click_button, get_section, open_tab, run_what_if, select_element
+from tests.console.pages import click_button, get_section, open_tab, run_what_if, select_element, wait_for_later_version
 from tests.console.scripted import CORS_HEADERS, FAILURE
 from tests.contingency.substation import create_system, find_bay, get_switch_id
 from tests.polling import wait_until
@@ -93,9 +93,18 @@ def enter_steps(page, steps):
 
 
 def check_passing_order(page, steps):
+    """Check again until the displayed version has the normal positions, which the previous test may have changed."""
     section = enter_steps(page, steps)
-    click_button(section, "Check on the displayed version")
-    expect(section.get_by_role("status")).to_contain_text("Every step passes")
+    status = section.get_by_role("status")
+
+    def is_passing():
+        wait_for_later_version(page)
+        click_button(section, "Check on the displayed version")
+        expect(status).to_contain_text("simulated on version")
+        expect(status).not_to_contain_text("Looking for changes")
+        return "Every step passes" in status.inner_text()
+
+    wait_until(is_passing)
     return section
 
 
@@ -187,7 +196,7 @@ def test_repeated_input_and_a_step_too_many_lose_no_step(page, call, steps):
 
 
 def test_a_displayed_name_can_be_searched_for_and_entered_as_a_step(page, call, system, steps):
-    """U520"""
+    """U520, U521"""
     switch, model = find_bay().breaker, call("get_model")
     alarm_name = list_display_names(model, "breaker")[model.breakers.id.index(get_switch_id(switch))]
     for query in (alarm_name, system.grid.branches.name[switch].decode()):
@@ -195,7 +204,11 @@ def test_a_displayed_name_can_be_searched_for_and_entered_as_a_step(page, call, 
         expect(get_section(inspector, "Position")).to_contain_text("CLOSED")
         name = inspector.get_by_role("heading", level=2).inner_text()
         inspector.get_by_label("Close", exact=True).click()
-    section = enter_steps(page, [OrderStep("open_breaker", name)])
+    generators, buses = system.grid.generators, system.grid.buses
+    substation = system.grid.substations.name[buses.substation_index[generators.bus_index[1]]].decode()
+    section = enter_steps(page, [OrderStep("open_breaker", name), OrderStep("stop_generator", str(generators.id[1]))])
+    expected = [f"1. Open {name}", f"2. Stop generator {generators.id[1]} at {substation}"]
+    expect(section.get_by_role("listitem").locator("strong")).to_have_text(expected)
     click_button(section, "Check on the displayed version")
     expect(section.get_by_role("status")).to_contain_text("The order fails at step 1")
 

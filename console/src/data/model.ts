@@ -261,6 +261,19 @@ export class GridModel {
         : this.getNames(kind)[index];
   }
 
+  /** Returns the bus of a generator or a switched shunt, which have IDs but no names. */
+  findUnitBus(kind: "generator" | "shunt", id: string | number): ElementRef | undefined {
+    const units = kind === "shunt" ? this.document.shunts : this.document.generators;
+    const index = units.bus_index[units.id.indexOf(Number(id))];
+    return index === undefined ? undefined : { kind: "bus", index };
+  }
+
+  /** Returns the unit's ID, and its substation if the model has the unit. */
+  describeUnit(kind: "generator" | "shunt", id: string | number): string {
+    const bus = this.findUnitBus(kind, id);
+    return bus ? `${id} at ${this.getName({ kind: "substation", index: this.getSubstation(bus) })}` : String(id);
+  }
+
   getNames(kind: ElementKind): string[] {
     if (!this.names.has(kind)) this.names.set(kind, this.createNames(kind));
     return this.names.get(kind)!;

@@ -57,9 +57,7 @@ export function findRejectionReason(rejectionPairs: Int32Array, sensorIndex: num
 /** Returns the element that shows what the sensor measures. For a generator or a shunt, that is its bus. */
 export function findSensorElement(model: GridModel, { kind, side, element_id }: SensorInfo): ElementRef | undefined {
   if (kind === "generator_status" || kind === "shunt_step") {
-    const table = kind === "shunt_step" ? model.document.shunts : model.document.generators;
-    const row = table.id.indexOf(element_id);
-    return row < 0 ? undefined : { kind: "bus", index: table.bus_index[row] };
+    return model.findUnitBus(kind === "shunt_step" ? "shunt" : "generator", element_id);
   }
   const element = model.findElement(side || kind === "tap_position" ? "branch" : "bus", element_id);
   if (!element || kind !== "breaker") return element;

@@ -4,7 +4,7 @@ import type { ElementKind, GridModel } from "./model";
 
 /** "branch 4", "buses near it, such as [4, 5]", or a word that may be a breaker's ID. */
 const MENTION_PATTERN =
-  /\b(branch|bus) (-?\d+)\b(?!\.\d)|\b((branch|bus)es\b[^.[]* such as) \[([-\d, ]+)\]|[^\s,]*[^\s,.:]/gi;
+  /\b(branch|bus|generator|shunt) (-?\d+)\b(?!\.\d)|\b((branch|bus)es\b[^.[]* such as) \[([-\d, ]+)\]|[^\s,]*[^\s,.:]/gi;
 
 /** Returns `text` with the displayed names of the elements whose IDs it has. `model` is that of the text's version. */
 export function addElementNames(model: GridModel, text: string): string {
@@ -14,6 +14,8 @@ export function addElementNames(model: GridModel, text: string): string {
     return name && name.toLowerCase() !== mention.toLowerCase() ? `${mention} (${name})` : mention;
   };
   return text.replace(MENTION_PATTERN, (mention, kind, id, listPrefix, listKind, ids) => {
+    const noun = kind?.toLowerCase();
+    if (noun === "generator" || noun === "shunt") return `${kind} ${model.describeUnit(noun, id)}`;
     if (kind) return appendName(mention, kind, id);
     if (ids)
       return `${listPrefix} ${ids

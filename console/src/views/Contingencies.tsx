@@ -15,7 +15,8 @@ const REFRESH_INTERVAL_MS = 3000;
 const INITIAL_ROW_COUNT = 30;
 
 function getName(model: GridModel, kind: "branch" | "bus" | "generator", id: number): string {
-  const element = kind === "generator" ? undefined : model.findElement(kind, id);
+  if (kind === "generator") return `Generator ${model.describeUnit(kind, id)}`;
+  const element = model.findElement(kind, id);
   return element ? model.getName(element) : `${kind[0].toUpperCase()}${kind.slice(1)} ${id}`;
 }
 
@@ -39,10 +40,7 @@ function describeFinding(
 
 /** Returns the branch, or the generator's bus, in the run's model. */
 function findOutageElement(model: GridModel, { kind, id }: Contingency): ElementRef | undefined {
-  const { generators } = model.document;
-  return kind === "branch"
-    ? model.findElement(kind, id)
-    : { kind: "bus", index: generators.bus_index[generators.id.indexOf(id)] };
+  return kind === "branch" ? model.findElement(kind, id) : model.findUnitBus(kind, id);
 }
 
 function OutageDetails({ store, model, row }: { store: Store; model: GridModel; row: Contingency }) {

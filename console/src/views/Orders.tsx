@@ -63,7 +63,9 @@ function listBayBreakers(model: GridModel, branch: number): number[] {
 
 function describeStep(model: GridModel, step: OrderStep): string {
   const element = findStepElement(model, step);
-  const name = `${STEP_TITLES[step.type]} ${element ? model.getName(element) : step.id}`;
+  const unit =
+    !getTargetKind(step.type) && model.describeUnit(step.type === "set_shunt" ? "shunt" : "generator", step.id);
+  const name = `${STEP_TITLES[step.type]} ${element ? model.getName(element) : unit || step.id}`;
   if (step.value === null) return name;
   return step.type === "set_generator"
     ? `${name} to ${step.value} MW`
@@ -233,9 +235,9 @@ export function OrderPanel({ store, picture }: ViewProps) {
   const hash = orders.modelHash ?? store.model.document.model_hash;
   const isOtherModel = hash !== store.model.document.model_hash;
   const ownModel = useLoaded(hash, () => store.models.load(hash)).value;
-  const model = isOtherModel ? ownModel : store.model;
   // A breaker keeps its ID in another model, and a number may come to mean another element.
   const isAmbiguous = isOtherModel && order.steps.some(({ type }) => !type.endsWith("_breaker"));
+  const model = isOtherModel ? (ownModel ?? (isAmbiguous ? undefined : store.model)) : store.model;
   const validity = useCheckValidity(store);
   const isSimulation = picture.mode.kind === "simulation";
   return (

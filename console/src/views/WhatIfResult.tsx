@@ -29,7 +29,8 @@ function formatPower(powerMw: number): string {
 
 export function describeAction(model: GridModel, { type, id }: Action): string {
   const [verb, kind] = type.split("_");
-  const element = kind === "generator" ? undefined : model.findElement(kind as ElementKind, id);
+  if (kind === "generator") return `Lose generator ${model.describeUnit(kind, id)}`;
+  const element = model.findElement(kind as ElementKind, id);
   return `${verb[0].toUpperCase()}${verb.slice(1)} ${kind} ${element ? model.getName(element) : id}`;
 }
 
@@ -263,14 +264,13 @@ function ResultList<T>(props: { title: string; items?: T[]; note?: string; child
 }
 
 function LostGeneratorSection({ store, simulation: { result } }: { store: Store; simulation: Simulation }) {
-  const { generators } = store.model.document;
   return (
     <ResultList title="Generators lost at the end" items={result.lost_generators}>
       {({ generator_id, cause, base_p_mw, p_mw }) => (
         <Row
           store={store}
-          element={{ kind: "bus", index: generators.bus_index[generators.id.indexOf(generator_id)] }}
-          title={`Generator ${generator_id}`}
+          element={store.model.findUnitBus("generator", generator_id)}
+          title={`Generator ${store.model.describeUnit("generator", generator_id)}`}
           detail={`${cause.replace("_", "-")}, was ${formatPower(base_p_mw)}`}
         >
           {formatPower(p_mw)}
