@@ -38,3 +38,5 @@ Each of the six is `critical`, and rests on a wrong status or an outdated crew r
 (5144, 5410). A history without a fault probably fits their readings, by other loads or unreported switching. The oracle varies neither, so that is not shown.
 After the next change, the unused seeds 10,000 to 14,999 gave 7 with a wrong position, 1 with a wrong `energized` and 5 with a false "de-energized". The last change fixes one
 of those five (11286); the other four are `critical`, and rest on a wrong status or crew report.
+With the final rules, the unused seeds 20,000 to 24,999 gave 4 with a wrong position, none with a wrong `energized`, and **2 with a false "de-energized"** (23349, 23701).
+All six have a stuck status, and none was traced.
