@@ -23,8 +23,8 @@ An event is stored behind a reading with a later time only if it is known to be 
 | 0.15 s of silence with an open window | A stall of the link looks the same: 4 traced schedules of 1,500 stored old values as good |
 | **That silence, ended by a test frame's answer, less what its round trip exceeds the shortest by** | Kept. The excess must also be taken from the acknowledgements' lead; one of 2,000 schedules showed that. |
 | **DNP3's class indications** | Kept |
-| Events have delivered 80% of a poll's changes before it | Needed on links that are never silent, but not enough: lib60870 holds events for some milliseconds, so at 200 events a second points were known for 1 to 60% of the time |
-| The same within 0.5 s after the poll, only to renew a proof | 1 to 76%: the first proof rarely came |
+| Events have delivered 80% of a poll's changes before it | Needed on links that are never silent, but not enough: lib60870 holds events for some milliseconds, so at 200 events a second points were known for 60% of the time |
+| The same within 0.5 s after the poll, only to renew a proof | 76% and 1% in two runs: the first proof rarely came |
 | **The same as a first proof too, unless the point's values recur** | Kept. A backlog of coarse values would match by chance. |
 
 A first version took the lowest event age from all events. A backlog after a restart then raised it, and old values were moved behind polls. It now counts only prompt events.

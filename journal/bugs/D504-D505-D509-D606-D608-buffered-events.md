@@ -23,3 +23,6 @@ The end is therefore the next multiple of 3 s, which all values of that period s
 **Cost.** Past states in a device's outage lack an analog value from each multiple of 3 s until its next event. With an event every 2 s, that was 21 flagged readings for 33 events.
 
 **Open.** The verdict on a clock is in memory. After a start of the gateway, the part of a backlog that precedes its first future time is stored as good (tests/known_bugs/test_gateway_dating.py).
+
+**Checked against sources.** IEC 104's quality bits equal lib60870's constants, and DNP3's analog flags those of opendnp3. Its class indications count only the events that a response has not written,
+which the proof of an empty queue relies on. The summer-time bit and the end of initialization were not compared with a source.
