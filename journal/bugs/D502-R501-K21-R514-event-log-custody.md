@@ -20,3 +20,4 @@ Its sync shared the default thread pool, and nobody watched its task.
 On real processes, 0 of 60 events are missing after SIGTERM and after SIGKILL.
 
 **Cost.** A start reads the whole 67 MB file. The format keeps its size, and 0.5.0 can still read it. With `sync_events = false` a power loss still loses events (the rest of K21).
+With ten devices and 300,000 events a second, one run each acknowledged 571,000 events per CPU second, against 541,000 for 0.5.0: no cost that a busy machine can show.
