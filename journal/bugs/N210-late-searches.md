@@ -55,6 +55,8 @@ Release 0.5.0 was run with less only on the 400 instances above, where at least 
 The two that still depend on the budget were then traced: 2000391 is 7 sigma off for 1.6 s beside a stuck tap (`tests/known_bugs/test_late_evidence.py`), and 2000789 for 1.07 s just after a start with wrong impedances.
 
 **With the usual budget nothing improved measurably.** Of the 19, 8 have a twin without a fault, and 11 do not. Twins that keep a second fault are not computed.
+With every fix, 2,000 further unused instances from seed 2002000 had 40 failing before the checker's exemptions, 13 after them, and 9 without a twin, at a mean coverage of 97.41%.
+Release 0.5.0 was not run on those.
 
 | Replay | Wrong answers, before and after | Unknown values, % |
 |---|---|---|
