@@ -14,7 +14,7 @@ Then it matches every record with a row of the result, and sets the remaining va
 That accounting, and reading the converter's source, showed more of the kind:
 
 - pypowsybl discards a substation with all its switches, open ones too, if one terminal record is missing or its ID is padded differently. Padding is now ignored, and the rest is an error.
-- Of two records with one ID it keeps the last. Public copies of the IEEE 57 and 118 bus cases lost 2 and 7 parallel branches that way. It is now an error that names both lines.
+- Of two records with one ID it keeps the last. Public copies of the IEEE 57 and 118 bus cases lost 2 and 7 parallel branches that way. See [F651](F651-F652-raw-circuits-and-dc-voltage.md).
 - A VSC line whose second converter controls the power always ran from the first to the second. A two-terminal line had no losses, and the power factor of its largest firing angle.
 - Ratings were always currents, whatever `XFRRAT` and `NXFRAT` said. `WMOD` was ignored.
 - An invalid record gave "not a valid case", without its name. ACTIVSg10k was refused for a reversed control band that gridtwin does not use.

@@ -7,11 +7,14 @@ import pytest
 
 from gridtwin.commissioning import check_files
 from gridtwin.contingency.actions import find_row
+from gridtwin.contingency.switching.operations import resolve_steps
 from gridtwin.errors import InvalidInputError
 from gridtwin.model.grid import BranchKind, SwitchKind
 from gridtwin.model.importers import read_model
 from gridtwin.model.importers.telemetry_csv import read_sensors
 from gridtwin.model.power_flow import solve_power_flow
+from gridtwin.protocol.switching import OrderStep
+from tests.whatif.cases import create_system
 
 SECTIONS = (
     "bus load fixshunt generator acline sysswd transformer area twotermdc vscdc impcor ntermdc msline zone iatrans "
@@ -170,6 +173,12 @@ def test_source_ids_need_no_padding(grid, directory):
     assert [find_row(grid.branches.source_id, key, "branch") for key in ("L-1-2-1", "T-2-5-6-1/2")] == branches
 
 
+def test_an_order_names_a_shunt_by_its_source_id(grid):
+    [operation] = resolve_steps(create_system(grid), [OrderStep("set_shunt", "B3-SwSH1", 3)])
+    assert grid.buses.source_id[operation.bus_indices].tolist() == [b"B3"]
+    assert grid.shunt_steps.susceptance_pu[operation.row] == pytest.approx(0.15)
+
+
 @pytest.mark.parametrize("version", [34, 35])
 def test_switching_devices_and_distributed_generation_are_modelled(tmp_path, version):
     grid = read_case(
@@ -229,12 +238,31 @@ def test_rawx_has_the_same_corrections(tmp_path):
     assert (grid.buses.load_q_mvar.sum(), len(grid.branches), grid.buses.min_voltage_pu[0]) == (15, 1, 0.95)
 
 
+def test_parallel_branches_with_one_circuit_id_are_all_modelled(tmp_path):
+    lines = [format_line(1, 2, ratings=(200, 0, 0)), format_line(2, 1, ratings=(300, 0, 0))]
+    (tmp_path / "grid.raw").write_text(format_case(acline=lines, transformer=["1,2,0,'1'\n0,0.1\n1\n1"] * 2))
+    model = read_model(tmp_path / "grid.raw")
+    ratings = select_values(model.grid.branches, "rating_mva", "L-1-2-1#3", "L-1-2-1#2", "L-2-1-1 ")
+    assert (ratings, len(model.grid.branches)) == (pytest.approx([100, 200, 300]), 5)
+    assert [note.partition(":")[0] for note in model.grid_notes] == ["line 12", "line 13", "line 16"]
+
+
+def test_dc_voltage_is_scheduled_behind_the_compounding_resistance(tmp_path):
+    converters = "\n1,2,20,15,0,0,110\n2,2,20,18,0,0,110"
+    schedules = {"current": (2, 1000), "rectifier": (1, 500), "inverter": (1, -480)}
+    lines = [f"'{name}',{mode},20,{setpoint},500,0,20{converters}" for name, (mode, setpoint) in schedules.items()]
+    assert read_case(tmp_path, twotermdc=lines).generators.p_mw[1:] == pytest.approx([-500, 480] * 3)
+
+
 SPLIT_SUBSTATION = (
     "1,'S'\n1,'N1',1\n2,'N2',2\n0\n1,2,'1','Q',2,0\n0\n1,1,'M','1'\n1,1,'B',2,'1'\n2,2,'B',1,'1'\n2,2,'L','1'\n0"
 )
 REFUSALS = {
     "line 13: branch 2, 9: bus 9 is not defined": format_case(acline=[format_line(2, 9)]),
-    "branch 2, 1: its ID '1 ' repeats that of line 12": format_case(acline=[format_line(2, 1)]),
+    "load 2: its ID '1' repeats that of line 7": format_case(load=["2,'1',1,1,1,5,0"]),
+    "branch 2, 1: its ID '1 ' repeats that of line 14": format_case(
+        35, acline=[format_line(2, 1, 35)], sub=[format_substation(2, ["'B',1,'1'", "'L','1'"])]
+    ),
     "multi-terminal DC line 'M': MDC=1": format_case(ntermdc=["'M',1,1,0,1\n2,1\n1,2"]),
     "FACTS device 1, 2, 'F': MODE=1": format_case(facts=["'F',1,2,1"]),
     "GNE device 'G': STAT=1": format_case(gne=["'G','model',1,2,1,0,0\n1,1,2\n0.5"]),

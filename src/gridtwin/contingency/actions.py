@@ -93,13 +93,17 @@ class ActionResolver:
 
 
 def _find_element(table: Branches | Generators, action: Action) -> int:
+    return find_element_row(table.id, table.source_id, action.id, action.type.partition("_")[2])
+
+
+def find_element_row(ids: NDArray[Any], source_ids: NDArray[Any], element_id: int | str, element: str) -> int:
     """An ID prevails over a source ID of the same digits."""
     try:
-        return _find_row(table.id, action)
+        return find_row(ids, element_id, element)
     except NotFoundError:
-        if action.id == "":
+        if element_id == "":
             raise
-        return _find_row(table.source_id, action)
+        return find_row(source_ids, element_id, element)
 
 
 def _find_row(ids: NDArray[Any], action: Action) -> int:

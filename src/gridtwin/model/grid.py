@@ -95,9 +95,11 @@ class Buses:
     """True where the load stands for a neighbouring grid, which can energize the bus whatever its schedule."""
     is_inner_point: BoolArray = field(default_factory=create_undeclared_flags)
     """True at a star point, and in the middle of a tie line. The branches there are one piece of equipment."""
+    is_earth: BoolArray = field(default_factory=create_undeclared_flags)
+    """True at the earthed contact of an earthing switch. Only switching orders use it."""
 
     def __post_init__(self) -> None:
-        for name in ("source_id", "is_boundary", "is_inner_point"):
+        for name in ("source_id", "is_boundary", "is_inner_point", "is_earth"):
             expand_undeclared_column(self, name, len(self))
 
     def __len__(self) -> int:

@@ -67,6 +67,9 @@ class _OrderChecker:
         self._is_output_assumed = find_assumed_outputs(base, assumed)
         self._is_departing = find_departing_buses(base, merged.state)
         self._unit_buses = find_rows(system.grid.buses.id, base.case.grid.buses.id[base.case.generators.bus_index])[0]
+        earths = np.flatnonzero(system.grid.buses.is_earth)
+        self._earths = earths[~base.solution.is_energized[merged.nodes.bus_index[earths]]]
+        """Rows of the model's buses. One that the version has energized is no earth of the phases."""
         self._connections = UncertainConnections(system, state, self._list_sources())
 
     def _list_sources(self) -> Sources:
@@ -98,8 +101,7 @@ class _OrderChecker:
             outcome.steps[0].curtailed_mw - self._curtailed_mw,
             outcome.steps[0].curtailed_mw,
         )
-        island = outcome.solution.island_index
-        is_neighbour_joined = np.isin(island, island[case.grid.buses.is_boundary])
+        is_neighbour_joined = self._find_neighbour_islands(outcome.solution)
         infeed_mw = -case.load_mva.real[is_lost & (case.load_mva.real < -self._resolution_mva)].sum()
         check = StepCheck(
             lost_load_mw=outcome.lost_mw,
@@ -111,6 +113,7 @@ class _OrderChecker:
         )
         if operation.is_switching:
             self._judge_switching(check, operation, effect, was_closed, previous_mva, previous.voltage_pu)
+        self._judge_earths(check, is_restored, is_neighbour_joined & ~self._find_neighbour_islands(previous))
         self._judge_supply(check, operation, outcome)
         self._judge_limits(check, outcome)
         is_operated = np.arange(len(lost_mw)) == (operation.row if operation.step.type.endswith("_generator") else -1)
@@ -142,6 +145,19 @@ class _OrderChecker:
         # A unit that has lost its supply does not restart with it.
         case.generators.is_in_service[is_lost[case.generators.bus_index]] = False
         return check
+
+    def _find_neighbour_islands(self, solution: Solution) -> BoolArray:
+        """Return the buses that are connected to a neighbouring grid."""
+        return np.isin(solution.island_index, solution.island_index[self._case.grid.buses.is_boundary])
+
+    def _judge_earths(self, check: StepCheck, is_restored: BoolArray, is_joined_to_neighbour: BoolArray) -> None:
+        earth_ids, rows = self._system.grid.buses.id[self._earths], self._merged.nodes.bus_index[self._earths]
+        if ids := earth_ids[is_restored[rows]].tolist():
+            message = f"It makes a short circuit: it connects a source to earth at bus {ids[0]}."
+            check.add_problem("makes_current", True, message)
+        elif ids := earth_ids[is_joined_to_neighbour[rows]].tolist():
+            message = f"It connects earth at bus {ids[0]} to a neighbouring grid, which must have isolated its end."
+            check.add_problem("may_carry_current", False, message)
 
     def _judge_switching(
         self,

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 
 from gridtwin.arrays import RecordArray
-from gridtwin.contingency.actions import ActionResolver, Outage, find_row
+from gridtwin.contingency.actions import ActionResolver, Outage, find_element_row
 from gridtwin.contingency.case import Case
 from gridtwin.contingency.merging import MergedVersion
 from gridtwin.contingency.network import Network
@@ -71,8 +71,9 @@ def _resolve_step(grid: Grid, resolver: ActionResolver, step: OrderStep) -> Oper
         raise InvalidInputError(f"{step.type} {'needs a' if step.value is None else 'takes no'} value")
     if step.type == "set_shunt":
         steps = grid.shunt_steps
-        shunt_ids = np.unique(steps.shunt_id)
-        rows = np.flatnonzero(steps.shunt_id == shunt_ids[find_row(shunt_ids, step.id, "shunt")])
+        shunt_ids, first_rows = np.unique(steps.shunt_id, return_index=True)
+        shunt_id = shunt_ids[find_element_row(shunt_ids, steps.source_id[first_rows], step.id, "shunt")]
+        rows = np.flatnonzero(steps.shunt_id == shunt_id)
         return Operation(step, [int(steps.bus_index[rows[0]])], row=_find_position_row(rows, steps.step, step))
     if step.type in ("set_generator", "stop_generator"):
         outage = resolver.resolve_actions([Action("lose_generator", step.id)])

@@ -37,6 +37,7 @@ _COLUMNS = {
     "boundary_lines": f"{_INJECTION} r x g b p0 q0 tie_line_id",
     "boundary_lines_generation": "min_p max_p target_p target_q target_v voltage_regulator_on",
     "loads": f"{_INJECTION} p0 q0",
+    "grounds": _INJECTION,
     "generators": f"{_INJECTION} {_REGULATION} target_p target_q min_p max_p min_q_at_target_p max_q_at_target_p "
     "voltage_regulator_on",
     "batteries": f"{_INJECTION} target_p target_q min_p max_p",

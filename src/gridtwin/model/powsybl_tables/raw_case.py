@@ -62,6 +62,7 @@ class RawCase:
         for record in records["swshunt"]:
             record.setdefault("shntid", "1")
         records["fixshunt"] = [record for record in records["fixshunt"] if record["gl"] or record["bl"]]
+        self._rename_repeated_circuits()
         self._resolve_statuses()
         for record in records["acline"]:
             names = [self.buses[bus]["name"].strip() for bus in list_buses(record)]
@@ -86,6 +87,22 @@ class RawCase:
                         "and series FACTS devices are unsupported"
                     )
         records["facts"] = [record for record in records["facts"] if not record["jbus"]]
+
+    def _rename_repeated_circuits(self) -> None:
+        """Exporters give parallel circuits one ID. The last keeps it. In a substation, terminals need unique IDs."""
+        substation_buses = {node["ibus"] for node in self.records["subnode"]}
+        counts: Counter[tuple[Any, ...]] = Counter()
+        notes = []
+        for section in ("vscdc", "twotermdc", "transformer", "sysswd", "acline"):
+            kind, id_field, *_ = _EQUIPMENT[section]
+            for record in reversed(self.records[section]):
+                buses, original = list_buses(record), record[id_field]
+                counts[identity := (kind, original.strip(), *sorted(buses * (id_field != "name")))] += 1
+                if counts[identity] > 1 and substation_buses.isdisjoint(buses):
+                    record[id_field] = f"{original.strip()}#{counts[identity]}"
+                    problem = f"its ID {original!r} is repeated; it is a further circuit, {record[id_field]!r}"
+                    notes.append(str(record.create_error(problem)))
+        self.notes += reversed(notes)
 
     def _classify_terminals(self) -> dict[tuple[Any, ...], tuple[Record, bool, bool]]:
         """Return each terminal, whether its node is in service, and whether switches separate it from all others."""

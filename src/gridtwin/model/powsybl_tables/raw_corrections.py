@@ -236,20 +236,25 @@ class _Corrector:
 
 
 def _compute_lcc_powers(record: Record) -> list[complex]:
-    """Return the injections of the rectifier and the inverter, at their lowest firing and extinction angles."""
-    setpoint, inverter_kv, resistance = record["setvl"], record["vschd"], record["rdc"]
+    """Return the injections of the rectifier and the inverter, at their lowest firing and extinction angles.
+
+    VSCHD is the inverter's voltage plus the drop across RCOMP.
+    """
+    setpoint, scheduled_kv = record["setvl"], record["vschd"]
+    resistances = {"r": record["rdc"] - record["rcomp"], "i": -record["rcomp"]}
     if record["mdc"] == 0 or setpoint == 0:
         return [0j, 0j]
-    if inverter_kv <= 0:
-        raise record.create_error(f"VSCHD={inverter_kv}; expected a positive voltage")
+    if scheduled_kv <= 0:
+        raise record.create_error(f"VSCHD={scheduled_kv}; expected a positive voltage")
     if record["mdc"] == 2:
         current_ka = abs(setpoint) / 1e3
-    elif setpoint < 0:  # The power is the inverter's.
-        current_ka = -setpoint / inverter_kv
-    else:
-        current_ka = 2 * setpoint / (inverter_kv + math.sqrt(inverter_kv**2 + 4 * abs(resistance) * setpoint))
+    else:  # A negative SETVL is the inverter's power.
+        discriminant = scheduled_kv**2 + 4 * resistances["i" if setpoint < 0 else "r"] * abs(setpoint)
+        current_ka = 2 * abs(setpoint) / (scheduled_kv + math.sqrt(discriminant)) if discriminant >= 0 else math.nan
     powers = []
-    for end, sign, dc_kv in (("r", -1, inverter_kv + resistance * current_ka), ("i", 1, inverter_kv)):
+    for end, sign in (("r", -1), ("i", 1)):
+        if not (dc_kv := scheduled_kv + resistances[end] * current_ka) > 0:
+            raise record.create_error(f"SETVL={setpoint}; expected one that VSCHD, RDC and RCOMP allow")
         drop_kv = record[f"nb{end}"] * 3 / math.pi * abs(record[f"xc{end}"]) * current_ka
         power_factor = math.cos(math.radians(record[f"anmn{end}"])) * dc_kv / (dc_kv + drop_kv)
         powers.append(dc_kv * current_ka * complex(sign, -math.tan(math.acos(power_factor))))

@@ -111,7 +111,7 @@ def _get_layouts(version: int) -> dict[str, list[_Layout]]:
             *windings,
         ],
         "twotermdc": [
-            "name mdc rdc setvl vschd",
+            "name mdc rdc setvl vschd _ rcomp",
             *(f"ip{end}! nb{end}=1 anmx{end} anmn{end} rc{end} xc{end} ebas{end}" for end in "ri"),
         ],
         "vscdc": [

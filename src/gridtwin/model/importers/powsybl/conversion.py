@@ -31,6 +31,7 @@ def convert_tables(tables: Tables) -> Model:
     builder = GridBuilder(derive_ids(nodes.source_id), nodes.name, nodes.base_kv)
     buses = builder.buses
     buses.is_inner_point[converter.inner_points] = True
+    buses.is_earth[nodes.get_buses("grounds")[nodes.is_connected("grounds")]] = True
     buses.voltage_pu[:] = nodes.get_configured_column("v_mag") / nodes.base_kv
     buses.angle_deg[:] = nodes.get_configured_column("v_angle")
     # Only busbars have limits, so that one voltage raises one alarm.

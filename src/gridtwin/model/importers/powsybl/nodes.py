@@ -46,7 +46,8 @@ class Nodes:
             self._configured = configured = {name: column[is_configured] for name, column in configured.items()}
         terminals = [("busbar_sections", ""), *((name, "") for name in INJECTION_TABLES)]
         terminals += [(name, side) for name, sides in BRANCH_SIDES.items() for side in sides]
-        terminals += [("node_injections", ""), ("internal_connections", "1"), ("internal_connections", "2")]
+        naming_terminals = terminals.copy()
+        terminals += [("grounds", ""), ("node_injections", ""), *(("internal_connections", side) for side in "12")]
         keys = [self._get_keys(*terminal) for terminal in terminals]
         distinct, inverse = np.unique(np.concatenate(keys), return_inverse=True)
         parts = dict(zip(terminals, np.split(inverse, np.cumsum([*map(len, keys[:-1])])), strict=True))
@@ -58,7 +59,7 @@ class Nodes:
         self._buses = {terminal: node[part] for terminal, part in parts.items()}
         level = np.zeros(node_count, np.int32)
         level[node[offset:]] = distinct[offset:] >> 32
-        source_id, name = self._name_nodes(terminals[:-3], node_count, distinct[offset:], node[offset:], level)
+        source_id, name = self._name_nodes(naming_terminals, node_count, distinct[offset:], node[offset:], level)
         self.first_configured = node_count
         for terminal, buses in self._buses.items():
             self._locate_configured(*terminal, buses)
