@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from gridtwin.backup import secret_files
 from gridtwin.backup.registry_copies import copy_to_key_directories
 from gridtwin.backup.snapshots import Backup
-from gridtwin.cluster.confirmation import carry_over_registry
+from gridtwin.cluster.confirmation import carry_over_registry, confirm_registry, read_candidates, select_registry
 from gridtwin.cluster.node_list import copy_node_list
 from gridtwin.cluster.pairing import describe_partner
 from gridtwin.cluster.registry_editor import RegistryEditor
@@ -136,6 +136,38 @@ def test_a_reset_keeps_a_revocation_that_the_partner_has_made(centres):
     carry_over_registry(config := replace(north.config, incarnation_id="1" * 24))
     north.verifier = Security.from_config(config).credentials
     assert north.select_valid([revoked, valid]) == {valid}
+
+
+@pytest.mark.parametrize("is_reset", [False, True])
+async def test_a_trial_of_the_partner_adds_no_credential_and_revokes_none_unannounced(
+    centres, tmp_path, monkeypatch, is_reset
+):
+    """A651."""
+    monkeypatch.setenv("GRIDTWIN_KEY_DIRECTORY", str(tmp_path / "keys"))
+    monkeypatch.setattr("gridtwin.cluster.registry_exchange.ask_nodes", AsyncMock())
+    (north, south), backup = centres, Backup(str(tmp_path / "backup"), None)
+    revoked, valid = north.issue_credential("a"), north.issue_credential("b")
+    backup.objects.create_markers()
+    editor = RegistryEditor(north.config, north.security, MemoryStore(), None)
+    await secret_files.record_backup_target(backup, north.config, editor, print)
+    south.copy_from(north)
+    south.change_registry(lambda registry: registry)
+    carry_over_registry(trial_config := replace(south.config, incarnation_id="2" * 24))
+    trial = LocalIssuer(security := Security.from_config(trial_config))
+    issued = security.credentials.registry.create_credential("gateway", "c")
+    trial.change_registry(lambda registry: registry.add_credentials([issued]).revoke_subjects("gateway/a"))
+    copy_to_key_directories(security.credentials.signed, security.credentials.ca_certificate, print)
+    config = replace(north.config, incarnation_id="1" * 24)
+    if is_reset:
+        carry_over_registry(config)
+    else:
+        secret_files.restore_credentials(backup, config, [], print, is_new_authority=False)
+    assert not north.security.paths.registry.exists()
+    registry, withdrawn = select_registry(read_candidates(north.security.paths))
+    assert [entry.name for entry in withdrawn if entry.role == "gateway"] == ["a"]
+    confirm_registry(config, registry)
+    north.verifier = Security.from_config(config).credentials
+    assert north.select_valid([revoked, valid, issued]) == {valid}
 
 
 def test_a_restored_partner_is_dialed_at_the_addresses_with_which_it_was_paired(centres):

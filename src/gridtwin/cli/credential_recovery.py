@@ -54,7 +54,7 @@ def confirm_credentials(
     typer.echo(f"The valid credentials are now {describe_registry(registry)}")
     if withdrawn:
         names = format_names([entry.name for entry in withdrawn])
-        typer.echo(f"except these, which another restore of this cluster has revoked or replaced: {names}")
+        typer.echo(f"except these, which another restore or the partner has revoked or replaced: {names}")
     _distribute_registry(config)
 
 

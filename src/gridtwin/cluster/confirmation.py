@@ -92,8 +92,9 @@ def carry_over_registry(config: ClusterConfig) -> None:
     certify_nodes(config, config.nodes)
     if signed is not None:
         registries, are_copies_intact = merge_partner_changes([signed.registry], lambda _: None)
-        if are_copies_intact:
-            confirm_registry(config, registries[0])
+        registry, withdrawn = select_registry(registries)
+        if are_copies_intact and not withdrawn:
+            confirm_registry(config, registry)
         else:
             save_candidates(paths, registries)
             paths.registry.unlink()
