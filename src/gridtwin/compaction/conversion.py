@@ -3,11 +3,12 @@
 import itertools
 import re
 import sys
-from collections.abc import Callable, Iterator, Mapping
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
-from gridtwin.compaction.reader import expand_payloads, read_end_index
+from gridtwin.compaction.reader import expand_payloads, read_index_range
 from gridtwin.compaction.writer import compact_payloads
 from gridtwin.errors import InvalidInputError
 from gridtwin.log.entries import READING_KINDS, get_stream_kind
@@ -44,22 +45,24 @@ def convert_segments(
     if len(own_files) < len(files):
         report(f"Skipping {len(files) - len(own_files)} segments that this cluster has never had")
     output_directory.mkdir(parents=True, exist_ok=True)
-    end_indexes: dict[int, int] = {}
+    converted = defaultdict[int, list[range]](list)
+    for file in _parse_names(output_directory.glob("*.parquet")):
+        converted[file.stream_id].append(read_index_range(file.path))
     for file in own_files:
-        start_index = max(file.first_index, end_indexes.get(file.stream_id, 0))
-        output_path = output_directory / f"{file.path.stem}.parquet"
-        if not output_path.exists():
+        if not (output_path := output_directory / f"{file.path.stem}.parquet").exists():
             temporary_path = output_path.with_suffix(".tmp")
-            if not _convert_file(system, file, range(start_index, limits[file.stream_id]), temporary_path):
-                continue
-            yield temporary_path.replace(output_path)
-        end_indexes[file.stream_id] = max(start_index, read_end_index(output_path))
+            if _convert_file(system, file, limits[file.stream_id], converted[file.stream_id], temporary_path):
+                converted[file.stream_id].append(read_index_range(temporary_path))
+                yield temporary_path.replace(output_path)
 
 
 def _list_files(source_directory: Path, output_directory: Path) -> list[_SegmentFile]:
     """An output has the name of its source, so it is no source itself."""
-    excluded = output_directory.resolve()
-    paths = (path for path in source_directory.resolve().rglob("*") if path.suffix == ".seg" or path.parent != excluded)
+    excluded, paths = output_directory.resolve(), source_directory.resolve().rglob("*")
+    return _parse_names(path for path in paths if path.suffix == ".seg" or path.parent != excluded)
+
+
+def _parse_names(paths: Iterable[Path]) -> list[_SegmentFile]:
     files = (
         _SegmentFile(int(match[1], 16), int(match[2]), int(match[3], 16), path)
         for path in paths
@@ -68,22 +71,25 @@ def _list_files(source_directory: Path, output_directory: Path) -> list[_Segment
     return sorted(file for file in files if get_stream_kind(file.stream_id) in READING_KINDS)
 
 
-def _convert_file(system: System, file: _SegmentFile, indexes: range, output_path: Path) -> bool:
-    """Write the entries of `file` that are among `indexes`, and return whether there are any."""
+def _convert_file(
+    system: System, file: _SegmentFile, end_index: int, converted: Iterable[range], output_path: Path
+) -> bool:
+    """Write the entries of `file` below `end_index` that are not in `converted`, and return whether there are any."""
     if compute_file_checksum(file.path) != file.checksum:
         raise InvalidInputError(f"{file.path} fails its checksum; use another copy")
     if file.path.suffix == ".seg":
-        bounds = indexes.start - file.first_index, indexes.stop - file.first_index
-        payloads: Iterator[bytes] = itertools.islice(
-            _read_payloads(file.path, file.stream_id, file.first_index), *bounds
-        )
+        payloads = _read_payloads(file.path, file.stream_id, file.first_index)
     else:
-        indexes = range(indexes.start, min(indexes.stop, read_end_index(file.path)))
-        payloads = expand_payloads(file.path, indexes, None) if indexes else iter(())
-    if (first := next(payloads, None)) is None:
+        payloads = expand_payloads(file.path, range(file.first_index, read_index_range(file.path).stop), None)
+    overlapping = [indexes for indexes in converted if indexes.stop > file.first_index]
+    entries = (
+        (index, b"" if any(index in indexes for indexes in overlapping) else payload)
+        for index, payload in zip(range(file.first_index, end_index), payloads, strict=False)
+    )
+    if (first := next((entry for entry in entries if entry[1]), None)) is None:
         return False
-    compacted = compact_payloads(system, indexes.start, itertools.chain([first], payloads), output_path)
-    require_file_checksum(output_path, compacted.checksum)
+    selected = (payload for _, payload in itertools.chain([first], entries))
+    require_file_checksum(output_path, compact_payloads(system, first[0], selected, output_path).checksum)
     return True
 
 

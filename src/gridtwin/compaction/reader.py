@@ -79,14 +79,15 @@ def expand_payloads(
         yield verbatim_payloads.get(index) or data[start:end].tobytes()
 
 
-def read_end_index(path: Path) -> int:
-    """Return the index after the file's last entry that has a payload."""
+def read_index_range(path: Path) -> range:
+    """Return the indexes from the file's first to its last entry that has a payload."""
     try:
         with pa.OSFile(str(path)) as source:
             batches, _, verbatim_payloads = _read_index(source, pq.ParquetFile(source))
     except _DECODING_ERRORS as error:
         raise CorruptSegmentError(f"{path.name} cannot be decoded: {error}") from error
-    return max([int(batches.entry_index.max(initial=-1)), *verbatim_payloads]) + 1
+    indexes = [*np.unique(batches.entry_index).tolist(), *verbatim_payloads]
+    return range(min(indexes, default=0), max(indexes, default=-1) + 1)
 
 
 def _read_index(source: pa.NativeFile, file: pq.ParquetFile) -> tuple[Batches, list[RowGroup], dict[int, bytes]]:
