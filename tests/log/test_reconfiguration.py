@@ -4,12 +4,13 @@ import asyncio
 import errno
 import shutil
 import time
+from unittest.mock import AsyncMock
 
 import pytest
 
 from gridtwin.errors import UnavailableError
 from gridtwin.log import identity
-from gridtwin.log.administration import request_drain
+from gridtwin.log.administration import describe_drain_delay, request_drain
 from gridtwin.log.entries import StreamKind
 from gridtwin.log.membership import fetch_node_records
 from tests.log.harness import TIMEOUT_S, LogCluster, wait_until
@@ -65,6 +66,52 @@ async def test_a_spare_that_cannot_write_is_passed_over(tmp_path):
         await wait_for_records(cluster)
         shutil.rmtree(tmp_path / "s0")
         await drain_node(cluster, "c0")
+        await append_until(cluster, "a0", lambda: cluster["a0"].core.membership.epoch >= 2)
+        assert has_members(cluster, "a0", {"a0", "b0", "s1"})
+
+
+async def break_disk(cluster, monkeypatch):
+    shutil.rmtree(cluster.directory / "s0")
+
+
+async def block_members(cluster, monkeypatch):
+    client = AsyncMock(**{"call.side_effect": UnavailableError("blocked")})
+    monkeypatch.setattr(cluster.services["s0"]._context.peers, "get", lambda *_: client)
+
+
+async def block_store(cluster, monkeypatch):
+    coordinator, register_disk = cluster.services["s0"]._coordinator, AsyncMock(side_effect=UnavailableError("blocked"))
+    monkeypatch.setattr(coordinator, "_register_disk", register_disk)
+    await wait_until(lambda: register_disk.called)
+    coordinator._spare_polled_s -= TIMEOUT_S
+
+
+@pytest.mark.parametrize(
+    ("inject_fault", "expected_cause"),
+    [(break_disk, "write to its disk"), (block_members, "reach a0"), (block_store, "register in the metadata store")],
+)
+async def test_a_drain_waits_for_a_spare_that_can_join(tmp_path, monkeypatch, inject_fault, expected_cause):
+    async with LogCluster(tmp_path, spare_count=2, replace_after_s=600.0) as cluster:
+        await wait_for_records(cluster)
+        await cluster.stop("s1")
+        await inject_fault(cluster, monkeypatch)
+        await drain_node(cluster, "c0")
+        expected = f"c0 waits: no running spare can take its place; s0: it cannot {expected_cause}"
+        async with asyncio.timeout(TIMEOUT_S):
+            while expected not in await describe_drain_delay([cluster.config.get_node("c0")], cluster._pools["a0"]):
+                assert cluster["a0"].core.membership.epoch == 0
+                await asyncio.sleep(0.05)
+        await cluster.append("c0", b"c0 still stores")
+        await cluster.start("s1")
+        await append_until(cluster, "a0", lambda: cluster["a0"].core.membership.epoch >= 2)
+        assert has_members(cluster, "a0", {"a0", "b0", "s1"})
+
+
+async def test_a_repair_passes_over_a_spare_that_accepts_connections_but_can_open_none(tmp_path, monkeypatch):
+    async with LogCluster(tmp_path, spare_count=2, replace_after_s=3.0) as cluster:
+        await wait_for_records(cluster)
+        await block_members(cluster, monkeypatch)
+        await cluster.stop("c0")
         await append_until(cluster, "a0", lambda: cluster["a0"].core.membership.epoch >= 2)
         assert has_members(cluster, "a0", {"a0", "b0", "s1"})
 
