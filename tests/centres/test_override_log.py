@@ -129,3 +129,14 @@ def test_the_withdrawal_of_an_accepted_loss_does_not_end_a_newer_report_of_the_p
     assert [index.select_active(NOW_US + offset_us) for offset_us in (20, 21)] == [[report], []]
     index.add_override(newer)
     assert index.select_active(NOW_US + 30) == [newer]
+
+
+async def test_the_last_write_of_a_target_is_renewed_before_a_copied_record_is_logged(small_system):
+    """O42. tests/telemetry/test_report_renewal.py has the effect of that renewal."""
+    north, south, writer, logged_rows = Centre(small_system), Centre(small_system), AsyncMock(), []
+    writer.renew_last_write.side_effect = lambda _: logged_rows.extend(north.list_rows())
+    await south.append_override(override := create_suppression(3))
+    ((record,),) = (await south.fetch_overrides({})).records.values()
+    await LoggedOverrides(north, writer, ElementIndex(small_system), lambda: NOW_US).append_record(record)
+    writer.renew_last_write.assert_awaited_once_with(override)
+    assert (logged_rows, north.list_rows()) == ([], [3])
