@@ -5,7 +5,7 @@ import { type GridState, Position } from "./state";
 
 /** Switches are rows of the branches. */
 export interface EndBay {
-  /** The switches that disconnect the end: on each path the first breaker, or else the last switch before a busbar. */
+  /** The switches that disconnect the end: on each path the first interrupter, or else the last one before a busbar. */
   isolators: number[];
   /** The switches between the end and its isolators. */
   innerSwitches: number[];
@@ -13,6 +13,12 @@ export interface EndBay {
   nodes: number[];
   /** Whether one switch disconnects the end, and nothing else with it. */
   isDedicated: boolean;
+}
+
+/** Returns whether the switch `branch` is known to be rated for load current. */
+export function isInterrupter(model: GridModel, branch: number): boolean {
+  const kind = model.getSwitchKind(branch);
+  return kind === SwitchKind.breaker || kind === SwitchKind.loadBreakSwitch;
 }
 
 function hasOtherEquipment(model: GridModel, bus: number, end: number): boolean {
@@ -26,15 +32,16 @@ function isSharedBusbar(model: GridModel, bus: number, end: number): boolean {
   return model.getSwitchEnds(bus).length > 2 || hasOtherEquipment(model, bus, end);
 }
 
-/** Returns undefined for the end of a switch, and for an end that is connected to its bus directly. */
+/** Returns undefined for the end of a switch, and for an end that is connected directly or by its own breaker. */
 export function findEndBay(model: GridModel, end: number): EndBay | undefined {
-  const { endBus, hasBay } = model.geometry;
-  if (!hasBay[end] || model.getSwitchKind(end >> 1) || isSharedBusbar(model, endBus[end], end)) return undefined;
+  const { endBus, endBreaker, hasBay } = model.geometry;
+  if (!hasBay[end] || endBreaker[end] >= 0 || model.getSwitchKind(end >> 1)) return undefined;
+  if (isSharedBusbar(model, endBus[end], end)) return undefined;
   const [nodes, isolators, innerSwitches] = [new Set([endBus[end]]), new Set<number>(), new Set<number>()];
   for (const node of nodes) {
     for (const switchEnd of model.getSwitchEnds(node)) {
       const [branch, farNode] = [switchEnd >> 1, endBus[switchEnd ^ 1]];
-      if (model.getSwitchKind(branch) === SwitchKind.breaker || isSharedBusbar(model, farNode, end)) {
+      if (isInterrupter(model, branch) || isSharedBusbar(model, farNode, end)) {
         isolators.add(branch);
       } else {
         innerSwitches.add(branch);
@@ -64,6 +71,25 @@ function getSwitchPosition(model: GridModel, state: GridState, branch: number, a
   const positions = model.listBranchBreakers(branch).map((breaker) => state.getBreaker(breaker, ageS).position);
   if (positions.includes(Position.open)) return Position.open;
   return positions.length && positions.every((position) => position === Position.closed) ? Position.closed : 0;
+}
+
+/**
+ * Returns the isolators that take `bay` out of service or into it. A bypass or the selector of another busbar is one
+ * only while it is closed. An unknown position counts as the normal one.
+ */
+export function listOperatedIsolators(
+  model: GridModel,
+  state: GridState,
+  { isolators }: EndBay,
+  ageS: number,
+): number[] {
+  const isNormallyClosed = (branch: number) =>
+    [0, 1].every((side) => model.geometry.isEndClosedInModel[2 * branch + side]);
+  const isInUse = (branch: number) => {
+    const position = getSwitchPosition(model, state, branch, ageS);
+    return isInterrupter(model, branch) || (position ? position === Position.closed : isNormallyClosed(branch));
+  };
+  return [isolators.filter(isInUse), isolators.filter(isNormallyClosed)].find((rows) => rows.length) ?? isolators;
 }
 
 /** Returns whether closed switches join `end` to a busbar or to other equipment, as a position; 0 if that is unknown. */

@@ -1,7 +1,7 @@
 /** Editing a switching order, and the verdict on each of its steps. */
 
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
-import { findEndBay } from "../data/bays";
+import { findEndBay, isInterrupter, listOperatedIsolators } from "../data/bays";
 import type { ElementRef, GridModel } from "../data/model";
 import { MAX_STEP_COUNT, type OrderStep, STEP_TITLES, type StepCheck } from "../data/orders";
 import { searchElements } from "../data/search";
@@ -50,15 +50,16 @@ function listTypedIds(model: GridModel, type: OrderStep["type"], text: string): 
   return matches.length ? matches.map((element) => model.getId(element)) : [text];
 }
 
-/** Returns the breakers that switch `branch`, or none unless one of its ends is in a bay. */
-function listBayBreakers(model: GridModel, branch: number): number[] {
+/** Returns the breakers that switch `branch` in their sequence, or none unless one of its ends is in a bay. */
+function listBayBreakers({ model, picture, ageS }: Store, branch: number, isOpening: boolean): number[] {
   const ends = [2 * branch, 2 * branch + 1];
-  const bays = ends.map((end) => findEndBay(model, end));
-  const breakers = ends.flatMap(
-    (end, side) =>
-      bays[side]?.isolators.flatMap((row) => model.listBranchBreakers(row)) ?? model.geometry.endBreaker[end],
-  );
-  return bays.some(Boolean) ? [...new Set(breakers)].filter((breaker) => breaker >= 0) : [];
+  const bays = ends.flatMap((end) => findEndBay(model, end) ?? []);
+  if (!bays.length) return [];
+  const isolators = [...new Set(bays.flatMap((bay) => listOperatedIsolators(model, picture!.state, bay, ageS)))];
+  const interrupters = [...isolators.filter((row) => isInterrupter(model, row)), branch];
+  const disconnectors = isolators.filter((row) => !isInterrupter(model, row));
+  const rows = isOpening ? [...interrupters, ...disconnectors] : [...disconnectors, ...interrupters];
+  return rows.flatMap((row) => model.listBranchBreakers(row));
 }
 
 function describeStep(model: GridModel, step: OrderStep): string {
@@ -77,11 +78,13 @@ function addStep(store: Store, type: OrderStep["type"], id: OrderStep["id"], val
   const { model } = store;
   const step = { type, id, value, allows_loss: false };
   const branch = type.endsWith("_branch") ? findStepElement(model, step) : undefined;
-  const baySteps = (branch ? listBayBreakers(model, branch.index) : []).map((index): OrderStep => ({
-    ...step,
-    type: type === "open_branch" ? "open_breaker" : "close_breaker",
-    id: model.getId({ kind: "breaker", index }),
-  }));
+  const baySteps = (branch ? listBayBreakers(store, branch.index, type === "open_branch") : []).map(
+    (index): OrderStep => ({
+      ...step,
+      type: type === "open_branch" ? "open_breaker" : "close_breaker",
+      id: model.getId({ kind: "breaker", index }),
+    }),
+  );
   const isAdded = store.orders.addSteps(baySteps.length ? baySteps : [step], model.document.model_hash);
   const error = `The step was not added: an order has at most ${MAX_STEP_COUNT} steps.`;
   store.update(isAdded ? { tab: "orders" } : { error });
