@@ -67,6 +67,29 @@ def test_the_list_names_the_worst_outage_and_a_row_has_details_and_spares_a_draf
     expect(page.get_by_label("Selected element").get_by_role("heading", level=2)).to_have_text(TRIGGER_NAME)
 
 
+def test_the_worst_outage_is_named_although_new_rows_fill_the_first_page(page, system):
+    """U653"""
+    trigger_id = get_branch_id(system, TRIGGER_NAME)
+    new_ids = [branch_id for branch_id in system.grid.branches.id.tolist() if branch_id != trigger_id][:40]
+
+    def serve_status(route):
+        status = (response := route.fetch()).json()
+        if (run := status.get("finished")) and run["contingencies"]:
+            row = run["contingencies"][0] | {"kind": "branch", "finding": "limit"}
+            rows = [row | {"id": branch_id, "is_new": True, "severity": 1} for branch_id in new_ids]
+            rows.append(row | {"id": trigger_id, "is_new": False, "severity": 100})
+            run["finding_counts"] |= {"no_solution": 0, "limit": len(rows)}
+            run["contingencies"] = rows[: int(re.search(r"limit=(\d+)", route.request.url)[1])]
+        route.fulfill(response=response, json=status)
+
+    page.route(re.compile("/v1/contingencies"), serve_status)
+    open_tab(page, "N-1")
+    section = get_section(page, "If one element is lost")
+    expect(section).to_contain_text(f"The worst is the loss of {TRIGGER_NAME}")
+    expect(section.locator(".outage")).to_have_count(30)
+    page.unroute_all(behavior="ignoreErrors")
+
+
 def test_a_violation_raises_an_alarm_that_a_client_of_release_0_4_is_not_sent(page, call, supervisor):
     open_tab(page, "Alarms")
     expect(get_alarm(page, WEAK_NAME)).to_contain_text(re.compile(r"N-1.*If .* is lost"))

@@ -2,7 +2,13 @@
 
 import { useState } from "preact/hooks";
 import { runWhatIf } from "../actions/whatIf";
-import { type Contingency, fetchContingencies, MAX_ROW_COUNT, type ModelledRun } from "../data/contingencies";
+import {
+  type Contingency,
+  fetchContingencies,
+  findWorstOutage,
+  MAX_ROW_COUNT,
+  type ModelledRun,
+} from "../data/contingencies";
 import type { ElementRef, GridModel } from "../data/model";
 import { addElementNames } from "../data/serverTexts";
 import { formatCode, formatCount, formatDuration, formatNumber } from "../format";
@@ -117,13 +123,11 @@ function OutageRow({ store, run, row }: { store: Store; run: ModelledRun; row: C
   );
 }
 
-/** `rows` start with the worst finding, its new rows first, so an older and worse one may not have been loaded. */
-function describeWorstOutage(run: ModelledRun, rows: Contingency[]): string {
-  const peers = rows.filter(({ finding }) => finding === rows[0].finding);
-  const worst = peers.reduce((left, right) => (right.severity > left.severity ? right : left));
-  const isCertain = peers.some(({ is_new }) => !is_new) || peers.length === run.finding_counts[worst.finding!];
-  const name = getName(run.model!, worst.kind, worst.id);
-  return `The worst${isCertain ? "" : " of those listed"} is the loss of ${name}: ${describeFinding(run.model!, worst)}.`;
+function describeWorstOutage(run: ModelledRun): string {
+  const { row, isCertain } = findWorstOutage(run)!;
+  const name = getName(run.model!, row.kind, row.id);
+  const scope = isCertain ? "" : ` of the first ${formatCount(run.contingencies.length)} rows`;
+  return `The worst${scope} is the loss of ${name}: ${describeFinding(run.model!, row)}.`;
 }
 
 function countFindings(run: ModelledRun): number {
@@ -165,9 +169,10 @@ export function ContingencyPanel({ store }: ViewProps) {
   return (
     <LoadedContent loaded={loaded} subject="The N-1 analysis">
       {({ is_enabled, finished, running }) => {
-        const rows = finished?.contingencies.filter(({ finding }) => finding) ?? [];
+        const rows = finished?.contingencies.slice(0, limit).filter(({ finding }) => finding) ?? [];
         const earlyRows =
-          running?.contingencies.filter(({ finding, is_new }) => finding && (is_new || !finished)) ?? [];
+          running?.contingencies.slice(0, limit).filter(({ finding, is_new }) => finding && (is_new || !finished)) ??
+          [];
         const isReassuring = finished?.verdict === "secure" && !finished.is_stale && !loaded.isOutdated;
         return (
           <>
@@ -196,7 +201,7 @@ export function ContingencyPanel({ store }: ViewProps) {
                   ))}
                   {rows.length > 0 && (
                     <>
-                      <p>{describeWorstOutage(finished, rows)}</p>
+                      <p>{describeWorstOutage(finished)}</p>
                       <Note>
                         In order: no solution, beyond a limit, within an emergency rating, lost load. In each, new rows
                         come first, then the most severe.
