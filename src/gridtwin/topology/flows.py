@@ -3,7 +3,7 @@
 import math
 
 from gridtwin.arrays import RecordArray
-from gridtwin.estimation.compilation import compile_inline
+from gridtwin.estimation.compilation import compile_helper, compile_inline
 from gridtwin.topology.cells import (
     BREAKER_OPEN,
     DE_ENERGIZED,
@@ -71,6 +71,27 @@ def _has_flow_ended(
     return bool(abs(reduced.branches[terminal["branch"], 2 * terminal["side"]].value) < readings.min_power_mw)
 
 
+@compile_helper
+def _add_open_tie(group: Group, scratch: Scratch, terminal: RecordArray) -> None:
+    """Count an unknown outflow wherever the open bay of `terminal`, whose branch another area has, could be joined.
+
+    While the far end is unknown, the estimate has a flow through that bay. Only a complete sum would reveal it.
+    """
+    flows, visits = scratch.flows, scratch.visits
+    main, own = scratch.mains[terminal["section"]].component, visits[terminal["node"]].component
+    if flows[main, UNKNOWN_COUNT] == 0:
+        return
+    for switch in group.switches:
+        for node, other in ((switch.from_node, switch.to_node), (switch.to_node, switch.from_node)):
+            far = visits[other].component
+            is_joint = visits[node].component == main and far != main
+            if is_joint and (far == own or visits[far].terminal_count == 0):
+                ancestor = node
+                while ancestor >= 0:
+                    flows[ancestor, UNKNOWN_COUNT] += 1
+                    ancestor = visits[ancestor].parent
+
+
 @compile_inline
 def sum_outflows(group: Group, scratch: Scratch, readings: Readings, reduced: StateTables, state: StateTables) -> None:
     """Set each node's row of `flows` to the power that leaves the group from its subtree. It follows `write_nodes`.
@@ -108,10 +129,14 @@ def sum_outflows(group: Group, scratch: Scratch, readings: Readings, reduced: St
         is_complete = visits[node].parent < 0 and flows[node, UNKNOWN_COUNT] == 0
         visits[node].is_marked = is_complete and max(abs(flows[node, P]), abs(flows[node, Q])) > tolerance_mw
     for index in range(len(group.terminals)):
-        terminal = group.terminals[index]
-        if scratch.bays[index].position == OPEN and not _has_flow_ended(group, scratch, terminal, readings, reduced):
-            visits[visits[terminal.node].component].is_marked = True
-            visits[scratch.mains[terminal.section].component].is_marked = True
+        terminal, bay = group.terminals[index], scratch.bays[index]
+        component = visits[visits[terminal.node].component]
+        if bay.position == OPEN and not _has_flow_ended(group, scratch, terminal, readings, reduced):
+            component.is_marked = visits[scratch.mains[terminal.section].component].is_marked = True
+        elif OPEN in (bay.position, bay.published) and terminal.branch < 0:
+            _add_open_tie(group, scratch, terminal)
+        elif terminal.kind == SATELLITE and bay.published == UNKNOWN and component.section >= 0:
+            component.is_marked = True  # The estimate has a different flow at each end of the satellite's bay.
 
 
 @compile_inline
