@@ -1,8 +1,8 @@
 # U653: the N-1 list named a mild outage as the worst
 
-**Found by** an independent, model-run test of `gridtwin demo --buses 100` in a real browser. After a trip, the list named 121% as "the worst of those listed", while an alarm had an outage with 227%.
+**Found by** an independent, model-run test of `gridtwin demo --buses 100` in a real browser. Once, the list named 121% as "the worst of those listed", while an alarm had an outage with 227%. A second run of the demo did not show it; the test scripts the response.
 
-**Cause.** New rows come first, and a trip makes more of them than the 30 that the page loads.
+**Cause.** New rows come first, and there can be more of them than the 30 that the page loads.
 
 **Fix.** If the loaded rows do not settle the worst outage, the page loads those of the worst finding, and still lists 30. It searches at most 500, and says so if that is not all.
 
