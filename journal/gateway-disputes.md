@@ -61,7 +61,7 @@ Both columns have the [final checks](final-checks.md) and [exact zeros](exact-ze
 and 5.0 sigma; they were not traced. 720037 has passed since. Those 60 ran before the last change, which starts no dispute from a late gateway: that had cost so much redundancy that 460570 had a false value for 1.1 s.
 A replay of 8 s of `storm.toml` (seed 7302, 2 million readings a second) had no false value, and 0.24% of its values were unknown.
 
-**Failover.** A checkpoint lists each dispute's times under the key of the gateway's first sensor. The new worker discards the gateway's readings until its first search. It has not seen the
+**Failover.** A checkpoint lists each dispute's times under the key of one of the gateway's sensors. The new worker discards the gateway's readings until its first search. It has not seen the
 cause, so any fault nearby that only this gateway witnesses renews the dispute; without that, the dispute expired while the gateway was still frozen.
 
 ## Changed tests

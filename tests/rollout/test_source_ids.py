@@ -10,6 +10,7 @@ from gridtwin.model.storage import load_system, save_system
 from gridtwin.protocol.sensor_table import Definitions
 from gridtwin.rollout.successor import build_successor
 from tests.model.test_powsybl import create_double_busbar_ring, save_network
+from tests.model.test_raw import SENSOR_HEADER, format_case
 
 BAY_SWITCH_IDS = ["V0-Q1", "V0-Q2", "V0-Q3"]
 """Two disconnectors and a breaker, which meet at node 2."""
@@ -62,3 +63,14 @@ def test_a_switch_that_is_connected_to_another_node_is_another_switch(import_rin
     first = build_system(*import_ring(), 1)
     system = build_successor(first, *import_ring(added={"V0-Q2": (5, 2)}, removed=["V0-Q2"]))
     assert get_branch_keys(system)["V0-Q2"] == len(first.grid.branches)
+
+
+def test_a_shunt_with_a_source_id_may_get_the_former_steps_of_another_at_its_bus(tmp_path):
+    def import_shunts(*sizes_mvar):
+        records = [f"2,'{index}',1,0,1,1,1,0,0,100,'',0,1,2,{size}" for index, size in enumerate(sizes_mvar, 1)]
+        (tmp_path / "grid.raw").write_text(format_case(35, swshunt=records))
+        rows = "first,gw,shunt_step,B2-SwSH1,,\nsecond,gw,shunt_step,B2-SwSH2,,\n"
+        (tmp_path / "sensors.csv").write_text(SENSOR_HEADER + rows)
+        return read_cluster_model(tmp_path / "grid.raw", tmp_path / "sensors.csv", None, [])
+
+    assert not len(build_successor(build_system(*import_shunts(10, 20), 1), *import_shunts(20, 30)).keys.retired)

@@ -5,9 +5,9 @@ from functools import partial
 
 import numpy as np
 
-from gridtwin.arrays import RecordArray
+from gridtwin.arrays import BoolArray, IndexArray, RecordArray
 from gridtwin.estimation.checkpoints import Section, list_checkpoint_keys, merge_checkpoints
-from gridtwin.estimation.explanations.disputes import DISPUTE_DTYPE
+from gridtwin.estimation.explanations.disputes import DISPUTE_DTYPE, list_dispute_keys
 from gridtwin.estimation.publication.states import FLUSH_INTERVAL_DTYPE
 from gridtwin.model.catalog import get_gateway_keys, get_sensor_keys
 from gridtwin.model.sensors import SensorKind
@@ -57,21 +57,31 @@ def _convert_quantities(
 
 
 def _convert_disputes(payload: bytes, old: System, new: System) -> bytes:
-    old_keys, new_keys = (get_sensor_keys(system, system.gateway_sensor_start[:-1]) for system in (old, new))
-    return _convert_gateways(np.frombuffer(payload, DISPUTE_DTYPE), "sensor_key", old_keys, new_keys, old, new)
+    records = np.frombuffer(payload, DISPUTE_DTYPE)
+    old_keys = get_sensor_keys(old, np.arange(len(old.sensors)))
+    rows = np.flatnonzero(np.isin(old_keys, records["sensor_key"]))
+    gateways, is_kept = _find_gateways(records["sensor_key"], old_keys[rows], old.sensors.gateway_index[rows], old, new)
+    converted = records[is_kept]
+    converted["sensor_key"] = list_dispute_keys(new, gateways.tolist())
+    return converted.tobytes()
 
 
 def _convert_flush_intervals(payload: bytes, old: System, new: System) -> bytes:
-    records = np.frombuffer(payload, FLUSH_INTERVAL_DTYPE)
-    return _convert_gateways(records, "gateway_key", get_gateway_keys(old), get_gateway_keys(new), old, new)
-
-
-def _convert_gateways(
-    records: RecordArray, field: str, old_keys: RecordArray, new_keys: RecordArray, old: System, new: System
-) -> bytes:
-    """Replace `field`, which is one of `old_keys`, by the item of `new_keys` for the gateway with the same ID."""
-    old_rows, is_known = find_rows(old_keys, records[field])
-    new_rows, is_kept = find_rows(new.sensors.gateway_id, old.sensors.gateway_id[old_rows])
-    converted = records[is_known & is_kept]
-    converted[field] = new_keys[new_rows[is_known & is_kept]]
+    records, old_keys = np.frombuffer(payload, FLUSH_INTERVAL_DTYPE), get_gateway_keys(old)
+    gateways, is_kept = _find_gateways(records["gateway_key"], old_keys, np.arange(len(old_keys)), old, new)
+    converted = records[is_kept]
+    converted["gateway_key"] = get_gateway_keys(new)[gateways]
     return converted.tobytes()
+
+
+def _find_gateways(
+    keys: RecordArray, old_keys: RecordArray, old_gateways: RecordArray, old: System, new: System
+) -> tuple[IndexArray, BoolArray]:
+    """Return the rows in `new` of the gateways of `keys` that remain, and which keys those are.
+
+    Each of `old_keys` stands for the same item of `old_gateways`.
+    """
+    rows, is_kept = find_rows(old_keys, keys)
+    gateways, is_found = find_rows(new.sensors.gateway_id, old.sensors.gateway_id[old_gateways[rows[is_kept]]])
+    is_kept[is_kept] = is_found
+    return gateways[is_found], is_kept

@@ -45,13 +45,14 @@ def _find_exchanged_units(old_grid: Grid, grid: Grid, unit_type: ElementType) ->
 
 
 def _list_unit_parameters(grid: Grid, unit_type: ElementType) -> dict[_Unit, bytes]:
-    """Omit the generators with a source ID, since a reordering does not change their IDs."""
+    """Omit the units with a source ID, since a reordering does not change their IDs."""
     if unit_type == ElementType.GENERATOR:
         table = select_rows(grid.generators, grid.generators.source_id == b"")
         ids, bus_index = table.id, table.bus_index
         rows = np.column_stack([table.min_p_mw, table.max_p_mw, table.min_q_mvar, table.max_q_mvar])
     else:
         steps = grid.shunt_steps
+        steps = select_rows(steps, ~np.isin(steps.shunt_id, steps.shunt_id[steps.source_id != b""]))
         ids, bus_index = steps.shunt_id, steps.bus_index
         rows = np.column_stack([steps.step, steps.conductance_pu, steps.susceptance_pu])
     parameters: dict[_Unit, bytes] = {}
