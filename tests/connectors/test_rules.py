@@ -1,5 +1,7 @@
 """The freshness and quality rules that all protocols share."""
 
+import random
+
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -156,6 +158,37 @@ def test_a_backlog_of_coarse_values_that_match_a_poll_by_chance_is_no_proof():
                 station.send_sample(address, value)
         assert station.get_value("p7") is None
         station.wait(2)
+
+
+@pytest.mark.parametrize("level_count", [2, 3, 6])
+def test_a_backlog_of_coarse_values_neither_renews_a_proof_nor_gives_one(level_count):
+    """Polls and events are independent draws, as they are behind a long queue."""
+    addresses, generator = range(2, 9), random.Random(level_count)
+    station = Station([f"p{address},g,{address}" for address in addresses])
+    station.send_snapshot(dict.fromkeys(addresses, 0))
+    for step in range(1000):
+        station.wait(0.05)
+        if step < 100:
+            station.points.confirm_drained()
+        if step % 10 == 0:
+            values = {address: generator.randrange(level_count) for address in addresses}
+            station.send_snapshot(values, is_drained=False)
+        for address in addresses:
+            station.send_sample(address, generator.randrange(level_count))
+        assert step < 160 or station.get_value("p2") is None
+
+
+def test_many_coarse_values_that_all_match_their_polls_prove_the_link_prompt():
+    addresses, generator = range(2, 102), random.Random(1)
+    station = Station([f"p{address},g,{address}" for address in addresses])
+    for step in range(1, 60):
+        station.wait(0.3)
+        values = {address: generator.randrange(2) for address in addresses}
+        for address, value in values.items():
+            station.send_sample(address, value)
+        assert step < 10 or station.get_value("p2") == values[2]
+        if step % 4 == 0:
+            station.send_snapshot(values, is_drained=False)
 
 
 def test_events_that_a_poll_overtakes_by_milliseconds_prove_the_link_prompt():

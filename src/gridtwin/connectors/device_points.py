@@ -116,7 +116,7 @@ class DevicePoints:
     def declare_loss(self, station: int, quality: int, duration_us: int) -> None:
         points, queues = self._get_points(station), self._queues
         if station == ALL_STATIONS:
-            for name in ("drained_us", "silent_us", "matched_count", "unmatched_count"):
+            for name in ("drained_us", "silent_us", "matched_count", "unmatched_count", "coarse_count"):
                 self._link[name] = 0
         self.loss_count += bool((points["quality"] == 0).any())
         queues.reserve_entries(rules.MAX_READINGS_PER_VOID * len(points))

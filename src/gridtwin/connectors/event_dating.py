@@ -4,6 +4,8 @@ A device may answer a poll ahead of its queued events, so an answer proves nothi
 if the session says so, or if the events have already delivered the changes that a snapshot shows.
 """
 
+import numpy as np
+
 from gridtwin.connectors.point_state import MAX_EVENT_AGE_US
 from gridtwin.connectors.samples import Record
 from gridtwin.jit import compile_inline_kernel
@@ -12,6 +14,12 @@ from gridtwin.protocol.batch import MAX_CLOCK_LEAD_US
 MAX_LEAD_US = MAX_CLOCK_LEAD_US - 100_000
 MIN_COMPARED_COUNT = 4
 """Fewer polled values can equal old events by chance."""
+MAX_MATCH_PROBABILITY = 0.25
+"""A match is weak evidence if an old event would give it with a higher probability."""
+COARSE_WEIGHT = 0.25
+"""Of such a match, towards MIN_COMPARED_COUNT."""
+MAX_CHANGE_COUNT = 256
+"""The share of a point's changes that recur is taken over at most this many."""
 MIN_MATCH_RATIO = 4
 """Changes that are still queued, against those delivered in MAX_EVENT_AGE_US, give the delay as a fraction of that."""
 MAX_MATCH_DELAY_US = 500_000
@@ -25,6 +33,12 @@ for so long is implausible."""
 
 
 @compile_inline_kernel
+def _can_match_by_chance(point: Record, event_count: int) -> bool:
+    """Return whether one of `event_count` old events may equal a polled value, judged by how often its values recur."""
+    return bool(event_count * np.int64(point["recurrence_count"]) > MAX_MATCH_PROBABILITY * point["change_count"])
+
+
+@compile_inline_kernel
 def record_polled_value(link: Record, point: Record, value: float) -> None:
     """Call it for a sample without a quality flag, before `good_value` changes."""
     is_ahead = value != point["good_value"]
@@ -34,7 +48,8 @@ def record_polled_value(link: Record, point: Record, value: float) -> None:
             link["compared_us"] = link["now_us"]
         link["unmatched_count"] += is_ahead
         link["matched_count"] += is_delivered and not is_ahead
-    point["polled_value"], point["polled_us"] = value, link["now_us"]
+        link["coarse_count"] += (is_ahead or is_delivered) and _can_match_by_chance(point, 1)
+    point["polled_value"], point["polled_us"], point["unpolled_change_count"] = value, link["now_us"], 0
     if is_ahead:
         point["poll_ahead_us"] = link["now_us"]
 
@@ -42,12 +57,13 @@ def record_polled_value(link: Record, point: Record, value: float) -> None:
 @compile_inline_kernel
 def finish_comparison(link: Record) -> None:
     """This is the only proof on a link that is never silent."""
-    if link["matched_count"] + link["unmatched_count"] >= MIN_COMPARED_COUNT:
+    weighted_count = link["matched_count"] + link["unmatched_count"] - (1 - COARSE_WEIGHT) * link["coarse_count"]
+    if weighted_count >= MIN_COMPARED_COUNT:
         excess = MIN_MATCH_RATIO * link["unmatched_count"] - link["matched_count"]
         link["missing_count"], link["missing_us"] = -(-excess // (MIN_MATCH_RATIO + 1)), link["compared_us"]
         if excess <= 0:
             link["drained_us"] = max(link["drained_us"], link["compared_us"] - 1)
-        link["matched_count"] = link["unmatched_count"] = 0
+        link["matched_count"] = link["unmatched_count"] = link["coarse_count"] = 0
 
 
 @compile_inline_kernel
@@ -66,16 +82,24 @@ def _follows_silence(link: Record, point: Record, time_us: int) -> bool:
 def record_event_value(link: Record, point: Record, value: float) -> None:
     """Count a match that follows its poll closely. Call it before `event_value` changes.
 
-    A backlog of coarse values has such matches by chance, so those of a point whose values recur only renew a proof.
+    A backlog of coarse values has such matches by chance. So those of a point whose values recur only renew a proof,
+    and only if they are improbable: otherwise the proof would last as long as the backlog.
     """
     if value != point["event_value"]:
         if value == point["earlier_event_value"]:
             point["recurred_us"] = link["monotonic_us"]
+            point["recurrence_count"] += 1
         point["earlier_event_value"] = point["event_value"]
+        point["change_count"] += 1
+        point["unpolled_change_count"] += 1
+        if point["change_count"] == MAX_CHANGE_COUNT:
+            point["change_count"] //= 2
+            point["recurrence_count"] //= 2
     if not point["poll_ahead_us"] or value != point["polled_value"]:
         return
     is_compared = not point["is_discrete"] and point["poll_ahead_us"] >= link["missing_us"]
     is_compared = is_compared and link["now_us"] - link["missing_us"] <= MAX_MATCH_DELAY_US
+    is_compared = is_compared and not _can_match_by_chance(point, point["unpolled_change_count"])
     if is_compared and (is_prompt(link, point) or point["recurred_us"] < link["monotonic_us"] - AGE_WINDOW_US):
         link["missing_count"] -= 1
         if link["missing_count"] == 0:

@@ -27,6 +27,9 @@ POINT_DTYPE = np.dtype(
         ("confirmed_us", "<i8"),
         ("requested_us", "<i8"),  # Of the last snapshot.
         ("loss_us", "<i8"),  # Events before this time may be missing.
+        ("change_count", "<i2"),  # Of its recent events.
+        ("recurrence_count", "<i2"),  # Those that have returned to `earlier_event_value`.
+        ("unpolled_change_count", "<i4"),  # Since `polled_us`.
         ("gateway_index", "<i4"),
         ("group_index", "<i4"),
         ("sensor_index", "<u2"),
@@ -78,6 +81,7 @@ LINK_DTYPE = np.dtype(
         ("compared_us", "<i8"),  # The arrival of the first polled value in the two counts.
         ("matched_count", "<i4"),  # Polled changes that an event had delivered before.
         ("unmatched_count", "<i4"),
+        ("coarse_count", "<i4"),  # The values in those two counts that can well match by chance.
         ("missing_count", "<i4"),  # The matches that the last comparison lacked.
         ("missing_us", "<i8"),  # Its `compared_us`.
         ("has_queue", "?"),  # False for a stream of frames.
