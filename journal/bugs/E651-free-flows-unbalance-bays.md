@@ -15,3 +15,19 @@ A component with a second injection whose bay is unknown has no switch flows.
 **Test.** All three cases of `tests/topology/test_balances.py`. The cluster's script has no violation in 59 versions. E652 was not shown on a cluster, and its test edits the reduced state.
 
 **Cost.** With one such tie open and a second one or a shunt in the group, the flows of the switches between them stay unknown, as they are while the tie is closed.
+
+## The other replays
+
+Values that were false for over 1 s in `field_small.toml` with substations, at an interval of 200 ms. Seeds 6, 7, 8 and 12 had none on either side, and 0.5.0 crashes on seed 15.
+
+| Seed | 1 | 2 | 3 | 4 | 5 | 9 | 10 | 11 | 13 | 14 | 16 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 0.5.0 | 1 | 7 | 4 | 2 | 15 | 17 | 0 | 2 | 0 | 5 | 13 |
+| During this test | 1 | 0 | 0 | 0 | 27 | 15 | 14 | 1 | 3 | 7 | 26 |
+
+- Seed 16 was a regression: after a rebuild, every gateway looked newly started, which ended the dispute about a frozen one. With the rule that a start ends no dispute, it has 11. Seeds 5, 11 and 14 then have 27, 2 and 7.
+- Seed 10 depends on timing: at 190 and 210 ms, 0.5.0 has 17 and 3, and this release none.
+- Seed 5 has the same event on both sides, an unchecked meter that reads 423 MW for 0.4, and ten reactive powers now count too. In the other two values, a load that the model lacks is shown as
+  the flow of a line without statuses, for 1.2 s instead of one version. That is open.
+- Seeds 11, 13 and 14 were not traced to a cause. In seed 11, the end of a tripped line is shown live for 2.2 s, which 0.5.0 does not do.
+- The random substations 23349 and 23701 of [W505](W505-outages-without-proof.md#measurements) show the same nodes as de-energized on 0.5.0. Each has a stuck `open` on an unmetered load beside an unmetered generator.
