@@ -280,6 +280,7 @@ async def test_held_batches_leave_the_memory_and_are_replayed_once_the_sensor_ex
         south, values = client._deliveries["south"], list(range(30))
         lacking = replace(table, definitions=[*table.definitions])
         lacking.definitions[get_wire_index("p1")] = "another definition"
+        client._adopt_sensors = lambda *_: None  # A reconnection would bring the centre's real table.
         south.set_translation(Translation(table, lacking, False))
         for value in values:
             client.report("p1", value)
