@@ -189,10 +189,10 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 
 ## Notes on single bugs
 
-[bugs/](bugs) has a note for each bug or group of bugs, mostly of release 0.4.0 and earlier: how it was found, its cause, the fix and the rejected fixes. A file's name
+[bugs/](bugs) has a note for each bug or group of bugs: how it was found, its cause, the fix and the rejected fixes. A file's name
 starts with the IDs that it covers, so `ls journal/bugs/*Q35*` finds one. An ID's letter is only a rough guide
 to its subject: A alarms; B, D and R backups, archive and restores; C, N, Q and S the cluster under faults; E, V and X the estimator; F files; G and J gateways
 and their clocks; H history; K and L clients and the API; M and O administration and model changes; T faulty tests; U the console; W and Z what-ifs; Y various.
-Most later bugs are in the note of the mechanism that fixed them, so search this directory for the ID. Those mechanisms also **replaced** many single fixes: clock-proofs
+Most bugs that 0.5.0 fixed are in the note of the mechanism that fixed them, so search this directory for the ID. Those mechanisms also **replaced** many single fixes: clock-proofs
 those for gateway clocks, crew-report-state the marks against crew reports, exact-zeros the tests of supplying flows, unit-statuses the rules for generators,
 and signed-registry those for revocations. [Known issues](../docs/known-issues.md) lists the open bugs.

@@ -169,3 +169,32 @@ An independent, model-run review compared the tests below with their successors.
 
 `test_a_line_with_a_flow_is_not_drawn_as_open` failed on busy cores because of [E144](bugs/E143-E144-failures-on-overloaded-cores.md), a fault of the estimator. Its cluster now has the right model, and only the page's is wrong.
 The assertion about the drawing is the same, but the estimator's part is left to `known_bugs/test_cold_start.py`, without a cluster. A model-run review, by reading only, found it as strict for the console, and narrower from end to end.
+
+## Changes for 0.6.0
+
+Each was read by a model-run reviewer who had not written it, unless the row says otherwise.
+
+| Test | Change | Verdict |
+|---|---|---|
+| contingency/test_runs.py, the failed preparation | Required `incomplete`, which was R510; now the whole, secure run | Stricter |
+| compatibility/test_stored_cluster.py | The model of 0.5.0 must be reported as outdated | As strict |
+| model/test_powsybl.py, CGMES measurements and the unreadable file | An unambiguous tap sensor (F512); the message names the line | As strict; stricter |
+| model/test_raw.py, `REFUSALS` | A repeated branch now loads (F651), and two other refusals replace it | As strict |
+| topology/test_offline.py, the switch without a sensor | Required an inferred selector, which was E502 | As strict |
+| topology/test_ambiguities.py | One precondition | As strict |
+| metadata, `test_the_next_change` | One of two members is silent: the spare is now added | As strict |
+| log/simulation.py, rollout/test_old_disk_images.py | The coordinator's drain schedule; two more scenarios | As strict; stricter |
+| archive/test_backup.py, centres/test_registries.py, telemetry/test_report_renewal.py | A snapshot's parent; the stamp that caused A505; O42 passes | As strict or stricter |
+| connectors/test_rules.py and its harness | The station confirms its empty queue | As strict |
+| ingest/test_client_arrays.py, rollout/test_overrides.py | Also expect the retired index's flag (C602), and the refusal (C605) | As strict; stricter |
+| The expected failures of E144, N210, Q116 and one of E29 | Ordinary tests | As strict or stricter |
+| console: the trend's export, and lost generation | A frozen version; the exact substation | As strict; stricter |
+| archive/test_live_blobs.py, the alarm list's copy | Stubs the steps that now precede it and need credentials | Same assertion; not reviewed |
+| centres/test_gateway_pair.py, held batches (new) | Failed once on busy cores. A reconnection replaced the table that the test had injected; forcing one gave the same failure, and passes now. | Same assertions; not reviewed |
+
+| Reproduction script | Why it no longer holds as written | Replacement |
+|---|---|---|
+| C502b, C502c | One asks an API node in the cut-off site; the other expects a replacement where a drain now waits | The first replacements were laxer. `test_a_repair_passes_over_a_spare_that_accepts_connections_but_can_open_none` and `test_a_drain_waits_for_a_spare_that_can_join` are as strict for the log; etcd's refusal of a spare has no test. |
+| C505 | It asserts a repair into one rack, which is now refused | log/test_reconfiguration.py and the simulation. The move back has only a unit test, and held once on real processes. |
+| C604 | Its model change is now refused | rollout/test_ended_doubts.py |
+| D608, and the gateways' fault check | One counts the readings that end a buffered value; the other lists from before a tag that the device truncates (inferred) | Corrected copies hold |

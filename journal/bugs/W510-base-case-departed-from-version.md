@@ -18,6 +18,7 @@ Adding the published voltage's difference to each simulated one, as is done for 
 | case1354pegase | 0 | 0 | 21 |
 | ACTIVSg2000 | 0 | 0 | 31 |
 
-With any such bus the verdict is at best `incomplete`, and its elements raise no contingency alarm.
+With any such bus the verdict is at best `incomplete`. At first its elements also raised no contingency alarm, which an independent, model-run
+test noticed as a regression. They raise one now, and a run cannot end it there.
 
 **Test.** `tests/contingency/test_whole_equipment.py`.

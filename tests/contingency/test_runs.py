@@ -211,6 +211,15 @@ def test_a_run_neither_raises_nor_confirms_an_alarm_at_an_unchecked_bus(small_sy
     assert runs.apply_rows(rows, unchecked_bus_ids=bus_ids) == {weak: ("unacknowledged", True)}
 
 
+def test_a_bus_at_which_the_base_case_departs_gets_its_alarm_and_cannot_end_it(small_system):
+    runs, branches = AlarmedRuns(small_system), small_system.grid.branches
+    outage, weak = branches.id[:2].tolist()
+    bus_ids = [int(small_system.grid.buses.id[branches.from_bus_index[1]])]
+    fields = {"unchecked_bus_ids": bus_ids, "departing_bus_ids": bus_ids}
+    assert runs.apply_rows([create_overload_row(outage, weak)], **fields) == {weak: ("unacknowledged", False)}
+    assert runs.apply_rows([create_row(outage)], **fields) == {weak: ("unacknowledged", True)}
+
+
 def test_an_alarm_does_not_end_while_its_outage_has_no_solution_or_unlisted_violations(small_system):
     runs = AlarmedRuns(small_system)
     outage, weak, other = small_system.grid.branches.id[:3].tolist()

@@ -106,6 +106,7 @@ def test_nothing_is_secure_or_passes_where_the_base_case_departs_from_the_versio
     report = analyze_version(system, state, outages)
     assert (report.verdict, report.contingencies[0].has_assumed_inputs) == ("incomplete", True)
     assert 1 in report.unchecked_bus_ids
+    assert report.departing_bus_ids == report.unchecked_bus_ids
     assert list_problems(run_order(system, state, ("open_branch", 0))) == [["assumed_input"]]
     assert "does not reproduce" in " ".join(run_actions(system, state, [("lose_branch", 0)]).warnings)
 

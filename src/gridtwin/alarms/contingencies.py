@@ -126,10 +126,11 @@ class ContingencyConditions:
         assert run.as_of is not None
         active = {item.key: item for item in _select_conditions(listed) if item.ended_at is None}
         unchecked_bus_ids, changes = set(run.unchecked_bus_ids), []
+        unsimulated_bus_ids = unchecked_bus_ids - set(run.departing_bus_ids)
         found: dict[str, Condition] = {}
         for risk in _list_risks(run, self._generator_bus_ids):
             condition = self._create_condition(risk, run.as_of)
-            if self._is_unchecked(condition, unchecked_bus_ids):
+            if self._is_unchecked(condition, unsimulated_bus_ids):
                 continue
             if (earlier := active.get(condition.key)) is not None:
                 found.setdefault(condition.key, replace(condition, started_at=earlier.started_at, group=earlier.group))

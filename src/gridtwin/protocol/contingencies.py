@@ -112,7 +112,9 @@ class BaseCaseSummary(msgspec.Struct, kw_only=True):
     assumptions: list[str] = []
     warnings: list[str] = []
     unchecked_bus_ids: list[int] = []
-    """They may be energized, but have no voltage in the version or in the base case."""
+    """They may be energized, but have no voltage in the version or in the base case, or the two differ there."""
+    departing_bus_ids: list[int] = []
+    """The unchecked ones at which the two differ. Their violations still raise alarms."""
 
 
 class ContingencyReport(BaseCaseSummary, kw_only=True):

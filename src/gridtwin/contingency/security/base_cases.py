@@ -132,6 +132,7 @@ def _warn_of_unchecked_buses(
                 f"{len(ids)} buses, such as {ids[:MAX_NAMED_COUNT]}, {cause}. They count as unchecked."
             )
             summary.unchecked_bus_ids = summary.unchecked_bus_ids + ids
+    summary.departing_bus_ids = base.case.nodes.list_ids(is_departing & is_simulated & ~is_voltage_unknown)
 
 
 def create_model_state(grid: Grid) -> tuple[System, State]:
