@@ -72,12 +72,27 @@ def measure_flow_error(document, net):
     )
 
 
-async def check_what_if(client, version, expected_mw, tolerance_mw):
+async def check_what_if(client, version, expected_mw, tolerance_mw, expected_mismatch_mw=0.0):
     job = await client.run_what_if([Action("lose_branch", LOST_LINE_ID)], version=version)
     flows_mw = {item.branch_id: item.p_from_mw for item in job.result.flow_changes}
     assert len(flows_mw) >= 8
     assert flows_mw == pytest.approx({key: expected_mw[key] for key in flows_mw}, abs=tolerance_mw)
-    assert job.result.base_mismatch_mw < 0.1
+    assert abs(job.result.base_mismatch_mw - expected_mismatch_mw) < 0.1
+    return job.result
+
+
+async def check_first_what_if(client, document, net, expected_mw):
+    """The first version after a move may mix readings from before and after it.
+
+    A what-if inherits the error of each branch, plus at most that of the lost one. If the version lists a reactance as
+    unknown, the base case uses the model's, which is the true one, so `base_mismatch_mw` is the version's flow error.
+    """
+    error_mw = measure_flow_error(document, net)
+    reactances = [row for row in document["settings"] if row["kind"] == "reactance_pu"]
+    unknown_ids = {row["element_id"] for row in reactances if row["setting"]["label"] == "unknown"}
+    expected_mismatch_mw = error_mw if unknown_ids else 0.0
+    result = await check_what_if(client, document["version"], expected_mw, 0.1 + 2 * error_mw, expected_mismatch_mw)
+    assert {item.element_id for item in result.assumed_settings if item.kind == "reactance_pu"} == unknown_ids
 
 
 async def wait_for_state(client, net, expected_settings, max_error_mw):
@@ -107,9 +122,7 @@ async def test_versions_and_what_ifs_follow_right_and_stuck_position_sensors(clu
                 version, outage = document["version"], create_network(actual)
                 outage.line.loc[LOST_LINE_ID, "in_service"] = False
                 expected_mw = get_flows(solve_network(outage))
-                # The first version may mix readings from before and after the move. A what-if inherits the error of
-                # each branch, plus at most that of the lost one.
-                await check_what_if(client, version, expected_mw, 0.1 + 2 * measure_flow_error(document, net))
+                await check_first_what_if(client, document, net, expected_mw)
                 settled = await wait_for_state(client, net, expected, 0.01)
                 await check_what_if(client, settled["version"], expected_mw, 0.1)
 
