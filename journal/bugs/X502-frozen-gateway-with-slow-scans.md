@@ -25,6 +25,12 @@ With scans of 9 to 10 s, a frozen gateway repeats nothing for the first 10 s. Un
 The form without the exception is safer, but it keeps disputing the innocent neighbours whose scans show the trip. It cost instances with scans 1.2 points of coverage, and
 took seed 6 of `test_strict_checks.py` from 0.972 to 0.946, below that test's limit. Exceptions of 0.34 and 0.75 s did the same to that seed. The small runs' seeds served to choose among these forms.
 
+**A regression (E674).** The first fix took instance 10038 of `tests/simulator/test_replay.py` from 407 to 377 of 414 values. The search rightly blamed the frozen gateway. A healthy neighbour's scans
+showed the trip, but were dated back to it, so a later step nearby counted as a change that the neighbour had missed, and it was disputed too.
+Now a failure of gateways that have shown no change since 2.35 s before its onset does not dispute a gateway that has shown one. The instance has 407 again.
+Seeds 1 to 11 of the small runs have the same violations with and without this rule (14 in 2 runs). Of 200 unused instances with `frozen_with_noise` from seed 3000000, none changed in its wrong answers;
+8 gained coverage and 2 lost some, the worse from 0.964 to 0.924 (seed 3000158, not traced). The runs of 1,200 buses and the storm were not repeated.
+
 **Still open.** The original case of 1,200 buses (seed 5140) still has 6 violations on a cluster, among them a line of 1.3 MW inside a frozen gateway that is closed for 5.4 s. In the storm, that line's flow is still false for up to 3.4 s. Its searches conclude only that the grid has changed, so there is no fault to dispute.
 In seed 5 of the small runs (`tests/known_bugs/test_late_evidence.py`), both ends of the line are at the frozen gateway, and its neighbour is disputed too, so no lasting fault is found beside it.
 Nothing distrusts the gateway until its scans repeat. A smaller share of repeats than a quarter would gain about 2 s, but a few constant sensors could then fail a healthy gateway; it was not tried.
