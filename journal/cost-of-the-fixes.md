@@ -1,0 +1,24 @@
+# What the fixes of 0.6.0 cost
+
+`gridtwin bench SCENARIO --seed N --skip-compaction --read-back-fraction 0.02`, with every check, on a 32-core virtual machine that ran nothing else. Release 0.5.0 and
+68da1402 alternated, with the unused seeds 61101 to 61103. Each run had the storm and then `field_pegase`, so the host wait covers both.
+
+**The host severely disturbed the first two pairs,** with waits of 914 to 1,664 s. They show behaviour on a starved machine, and no difference in speed.
+
+| | 0.5.0 | 68da1402 |
+|---|---|---|
+| Host wait, s | 1,161; 1,664; 80 | 914; 1,201; 16 |
+| Storm: freshness p50, ms | 4,099; 5,807; 206 | 1,546; 3,496; 246 |
+| p99, ms | never; never; 420 | 2,726; 17,523; 741 |
+| Server cores, without N-1's 0.3 to 0.5 | 11.5; 10.9; 13.3 | 12.8; 11.4; 14.6 |
+| Coverage, % | 97.4; 99.0; 99.9 | 99.2; 90.0; 99.9 |
+| Error ratio | 70; 42; 1.37 | 1.11; 68; 1.47 |
+| Violations | 0; 0; 0 | 0; 0; 0 |
+| `field_pegase`: violations | 21; 23; 3 | 7; 2; 2 |
+| Longest false value, s | 3.6; 3.0; 1.9 | 1.2; 0.9; 2.2 |
+| Longest wrong breaker, s | 6.6; 4.6; 4.5 | 3.2; 2.3; 4.6 |
+| Coverage, % | 91.5; 73.5; 93.2 | 71.4; 42.9; 91.3 |
+| Server cores | 5.7; 5.7; 5.2 | 5.8; 5.8; 5.5 |
+
+In the one usable pair, the storm took 1.3 more cores and its p99 was 320 ms later. One pair cannot tell that from the spread between runs, and it was not traced.
+On a starved machine, [withholding](bugs/N210-late-searches.md) trades most of `field_pegase`'s violations for 20 to 30 points of coverage. It still violates P5 in every run.
