@@ -21,4 +21,13 @@
 | Server cores | 5.7; 5.7; 5.2 | 5.8; 5.8; 5.5 |
 
 In the one usable pair, the storm took 1.3 more cores and its p99 was 320 ms later. One pair cannot tell that from the spread between runs, and it was not traced.
-On a starved machine, [withholding](bugs/N210-late-searches.md) trades most of `field_pegase`'s violations for 20 to 30 points of coverage. It still violates P5 in every run.
+On a starved machine, [withholding](bugs/N210-late-searches.md) trades most of `field_pegase`'s violations for 20 to 30 points of coverage. It still violates P5 in each of these runs.
+
+One more run of each, of acf32992 alone, with seed 61104 on another such machine and a host wait of 55 s for both:
+
+| | p50 / p99, ms | Server cores | Coverage, % | Error ratio | Violations |
+|---|---|---|---|---|---|
+| Storm | 196 / 355 | 14.5 | 99.8 | 1.07 | 0 |
+| `field_pegase` | 1,039 / never | 5.5 | 64.9 | 7.6 | 0 |
+
+So `field_pegase` can lose a third of its values without a severely disturbed host too. That run was not traced, and has no run of 0.5.0 beside it.
