@@ -190,8 +190,8 @@ Each was read by a model-run reviewer who had not written it, unless the row say
 | The expected failures of E144, N210, Q116 and one of E29 | Ordinary tests | As strict or stricter |
 | console: the trend's export, and lost generation | A frozen version; the exact substation | As strict; stricter |
 | settings/test_moving_equipment.py | [Failed once on busy cores](bugs/T1-base-mismatch-with-an-unknown-reactance.md). A version with an unknown reactance must now have its own flow error as the base mismatch, within the same 0.1 MW, and list the assumption. | As strict |
-| archive/test_live_blobs.py, the alarm list's copy | Stubs the steps that now precede it and need credentials | Same assertion; not reviewed |
-| centres/test_gateway_pair.py, held batches (new) | Failed once on busy cores. A reconnection replaced the table that the test had injected; forcing one gave the same failure, and passes now. | Same assertions; not reviewed |
+| archive/test_live_blobs.py, the alarm list's copy | Stubs the steps that now precede it and need credentials | As strict |
+| centres/test_gateway_pair.py, held batches (new) | Failed once on busy cores. A reconnection replaced the table that the test had injected; forcing one gave the same failure, and passes now. | As strict |
 
 | Reproduction script | Why it no longer holds as written | Replacement |
 |---|---|---|
