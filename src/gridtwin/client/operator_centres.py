@@ -119,6 +119,16 @@ class CentreRouter(OperatorTransport):
         """Return the client for a job on `version`. One on the latest version stays at the centre that is best now."""
         return self.get_centre_client(await self.choose_centre()) if version is None else self
 
+    async def _resolve_version(self, version: int | None) -> tuple[Self, int]:
+        """Like `_select_client`, but also return `version`, or the latest for None.
+
+        A submission may be sent several times. Without a version, each copy would start a job on another one.
+        """
+        client = await self._select_client(version)
+        if version is None:
+            version = (await client.get_typed("/v1/status", {"areas": [0]}, VersionStatus)).version
+        return client, version
+
     async def request(self, method: str, path: str, parameters: Parameters | None = None, body: Any = None) -> Response:
         """On return, `centre` is the one that has answered."""
         if not self._clients:

@@ -26,8 +26,9 @@ class ContingencyClient(CentreRouter):
         self, outages: Sequence[OutageId] | None = None, *, version: int | None = None
     ) -> ContingencyRun:
         """Start N-1 of `outages`, by default all, on `version`, by default the latest. Requires the operator role."""
+        client, version = await self._resolve_version(version)
         request = ContingencyRequest(version, None if outages is None else list(outages))
-        response = await (await self._select_client(version)).request("POST", "/v1/contingency-runs", body=request)
+        response = await client.request("POST", "/v1/contingency-runs", body=request)
         return msgspec.json.decode(response.body, type=ContingencyRun)
 
     async def get_contingency_run(

@@ -14,7 +14,9 @@ WAIT_S = 2.0
 class SwitchingClient(CentreRouter):
     async def submit_switching_order(self, order: SwitchingOrder) -> OrderJob:
         """Start the check of an order. Nothing is switched. Requires the operator role."""
-        response = await (await self._select_client(order.version)).request("POST", "/v1/switching-orders", body=order)
+        client, version = await self._resolve_version(order.version)
+        request = msgspec.structs.replace(order, version=version)
+        response = await client.request("POST", "/v1/switching-orders", body=request)
         return msgspec.json.decode(response.body, type=OrderJob)
 
     async def get_switching_order(self, job_id: str, *, wait_s: float = 0.0) -> OrderJob:

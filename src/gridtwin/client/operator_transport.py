@@ -12,6 +12,7 @@ import aiohttp
 import msgspec
 
 from gridtwin.client.operator_addresses import ApiNodeList
+from gridtwin.client.operator_probes import SharedProbes
 from gridtwin.client.operator_update import CurrencyClaim, read_monotonic_clock_s
 from gridtwin.errors import (
     AuthenticationError,
@@ -96,6 +97,7 @@ class OperatorTransport:
         self.is_credential_known = False
         """Whether a node has accepted it. Then the refusal by some nodes only shows that they are another cluster's."""
         self._session: aiohttp.ClientSession | None = None
+        self._probes = SharedProbes()
 
     @property
     def session(self) -> aiohttp.ClientSession:
@@ -250,14 +252,18 @@ class OperatorTransport:
         return response
 
     async def _wait_until_unready(self, url: str, is_balanced: bool) -> None:
+        await asyncio.sleep(PROBE_INTERVAL_S)
+        await self._probes.wait_for_failure((url, is_balanced), lambda: self._run_probes(url, is_balanced))
+
+    async def _run_probes(self, url: str, is_balanced: bool) -> None:
         """Behind a load balancer each probe closes its connection, so that the probes reach every node."""
         url, headers = url + "/readyz", {"Connection": "close"} if is_balanced else {}
         with contextlib.suppress(aiohttp.ClientError, OSError):
             while True:
-                await asyncio.sleep(PROBE_INTERVAL_S)
                 async with asyncio.timeout(PROBE_TIMEOUT_S), self.session.get(url, headers=headers) as response:
                     response.raise_for_status()
                     await response.read()
+                await asyncio.sleep(PROBE_INTERVAL_S)
 
     async def _send(self, url: str, method: str, query: dict[str, str], data: bytes | None) -> Response:
         headers = {} if data is None else {"Content-Type": "application/json"}

@@ -18,7 +18,7 @@ class WhatIfClient(CentreRouter):
         self, actions: Sequence[Action], *, version: int | None = None, mode: Mode = "ac", all_variants: bool = False
     ) -> WhatIfJob:
         """Start a job on `version`, by default the latest. Requires the operator role."""
-        client = await self._select_client(version)
+        client, version = await self._resolve_version(version)
         request = WhatIfRequest(list(actions), version, mode, all_variants or msgspec.UNSET)
         response = await client.request("POST", "/v1/what-ifs", body=request)
         return msgspec.json.decode(response.body, type=WhatIfJob)

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -36,7 +37,10 @@ class Outage:
 class ActionResolver:
     def __init__(self, system: System) -> None:
         self._system = system
-        self.breaker_ids = system.sensors.id[system.breakers.sensor_index]
+
+    @cached_property
+    def breaker_ids(self) -> NDArray[np.bytes_]:
+        return self._system.sensors.id[self._system.breakers.sensor_index]
 
     def resolve_actions(self, actions: Sequence[Action]) -> Outage:
         grid, breakers = self._system.grid, self._system.breakers

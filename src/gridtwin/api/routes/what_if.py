@@ -57,7 +57,7 @@ async def _submit_job(call: Call, body: JobRequest) -> _JobFields:
     services, dispatcher = call.services, call.services.what_ifs
     manifest = await services.find_manifest(body.version)
     request = msgspec.structs.replace(body, version=manifest.version)
-    await dispatcher.wait_for_admission(call.principal.name)
+    await dispatcher.wait_for_admission(call.principal.name, call.require_connection)
     call.require_valid_credential()
     if (result := await dispatcher.read_result(request.compute_id())) is not None:
         await dispatcher.store_request(request)
@@ -72,6 +72,11 @@ async def _get_job(call: Call, job_id: str, request_type: type[JobRequest], wait
     if (result := await dispatcher.read_result(job_id)) is not None:
         return await _describe_job(call, request, WhatIfProgress("done", 0), result)
     return await _describe_job(call, request, await dispatcher.wait_for_job(request, call.principal.name, wait_s), None)
+
+
+async def _poll_job(call: Call, parameters: WaitParameters, request_type: type[JobRequest]) -> _JobFields:
+    wait_s = await call.services.what_ifs.wait_for_poll(call.principal.name, call.require_connection, parameters.wait_s)
+    return await _get_job(call, parameters.id, request_type, wait_s)
 
 
 async def _cancel_job(call: Call, job_id: str, request_type: type[JobRequest]) -> _JobFields:
@@ -91,7 +96,7 @@ async def submit_what_if(call: Call, body: WhatIfRequest) -> WhatIfJob:
 @routes.add("GET", "/v1/what-ifs/{id}")
 async def get_what_if(call: Call, parameters: WaitParameters) -> WhatIfJob:
     """Return a job's progress, and its result once it is done. A job whose worker has died runs again."""
-    return WhatIfJob(**await _get_job(call, parameters.id, WhatIfRequest, parameters.wait_s))
+    return WhatIfJob(**await _poll_job(call, parameters, WhatIfRequest))
 
 
 @routes.add("DELETE", "/v1/what-ifs/{id}", role="operator", rate_limit=WRITE, is_audited=True)
@@ -109,7 +114,7 @@ async def submit_switching_order(call: Call, body: SwitchingOrder) -> OrderJob:
 @routes.add("GET", "/v1/switching-orders/{id}")
 async def get_switching_order(call: Call, parameters: WaitParameters) -> OrderJob:
     """Return an order, the progress of its check, and the result once that is done."""
-    return OrderJob(**await _get_job(call, parameters.id, SwitchingOrder, parameters.wait_s))
+    return OrderJob(**await _poll_job(call, parameters, SwitchingOrder))
 
 
 @routes.add("DELETE", "/v1/switching-orders/{id}", role="operator", rate_limit=WRITE, is_audited=True)

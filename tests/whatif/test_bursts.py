@@ -1,0 +1,105 @@
+"""A burst of jobs must not multiply itself, or the requests that follow its progress."""
+
+import asyncio
+import contextlib
+import time
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, MagicMock
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from gridtwin.api.routes.what_if import WaitParameters, get_what_if, submit_what_if
+from gridtwin.api.routing import Call
+from gridtwin.client.operator import OperatorClient
+from gridtwin.errors import NotFoundError, UnavailableError
+from gridtwin.protocol.switching import SwitchingOrder
+from gridtwin.runtime.config import Address
+from gridtwin.runtime.profile import ConnectionProfile
+from gridtwin.whatif.messages import SubmitWhatIf
+from tests.whatif.cases import load_unlimited_system
+from tests.whatif.test_dispatch import REQUEST, create_answers, create_dispatcher, list_message_types, start_idle_worker
+
+TIMEOUT_S = 300
+SUBMISSIONS = {
+    "what_if": lambda client: client.submit_what_if(REQUEST.actions),
+    "switching_order": lambda client: client.submit_switching_order(SwitchingOrder([])),
+    "contingency_run": lambda client: client.submit_contingency_run(),
+}
+
+
+@contextlib.asynccontextmanager
+async def connect_client(handle_request):
+    async with RawTestServer(handle_request) as server:
+        profile = ConnectionProfile((Address(server.host, server.port),), "credential", "", "off_loopback")
+        async with OperatorClient(profile, timeout_s=TIMEOUT_S) as client:
+            yield client
+
+
+@pytest.mark.parametrize("kind", SUBMISSIONS)
+async def test_every_copy_of_a_submission_names_the_same_version(kind):
+    versions, latest = [], SimpleNamespace(version=0)
+
+    async def handle_request(request):
+        latest.version += 1
+        if request.method == "GET":
+            status = {"version": latest.version, "as_of": "", "stale": False, "stale_areas": [], "age_s": 0}
+            return web.json_response(status)
+        versions.append((await request.json()).get("version") or latest.version)
+        code, status = ("unavailable", 503) if len(versions) < 3 else ("not_found", 404)
+        return web.json_response({"error": {"code": code, "message": ""}}, status=status)
+
+    async with connect_client(handle_request) as client:
+        with pytest.raises(NotFoundError):
+            await SUBMISSIONS[kind](client)
+    assert versions == [versions[0]] * 3
+
+
+async def test_concurrent_requests_share_their_readiness_probes(monkeypatch):
+    monkeypatch.setattr("gridtwin.client.operator_transport.PROBE_TIMEOUT_S", TIMEOUT_S)
+    monkeypatch.setattr("gridtwin.client.operator_transport.PROBE_INTERVAL_S", 0)
+    monkeypatch.setattr("gridtwin.client.operator_transport.BALANCED_RESEND_DELAY_S", TIMEOUT_S)
+    paths, is_released = [], asyncio.Event()
+
+    async def handle_request(request):
+        paths.append(request.path)
+        await is_released.wait()
+        return web.json_response({})
+
+    async with connect_client(handle_request) as client, asyncio.timeout(TIMEOUT_S):
+        requests = asyncio.gather(*(client.request("GET", "/slow") for _ in range(20)))
+        while paths.count("/slow") < 20 or "/readyz" not in paths:
+            await asyncio.sleep(0.01)
+        await asyncio.sleep(0.1)
+        probe_count = paths.count("/readyz")
+        is_released.set()
+        await requests
+    assert probe_count == 1
+
+
+def create_call(dispatcher, name, transport=SimpleNamespace(is_closing=lambda: False)):  # noqa: B008
+    get_manifest = AsyncMock(return_value=SimpleNamespace(version=1, as_of_us=0))
+    services = MagicMock(what_ifs=dispatcher, find_manifest=get_manifest, reader=MagicMock(get_manifest=get_manifest))
+    return Call(SimpleNamespace(transport=transport), services, SimpleNamespace(name=name))
+
+
+@pytest.fixture
+def api():
+    answers, worker = create_answers(), start_idle_worker(load_unlimited_system("case14"))
+    answers.get_answer.return_value = None
+    return SimpleNamespace(answers=answers, worker=worker, dispatcher=create_dispatcher(worker, answers=answers))
+
+
+async def test_an_abandoned_submission_starts_no_job(api):
+    with pytest.raises(UnavailableError, match="closed the connection"):
+        await submit_what_if(create_call(api.dispatcher, "operator", None), REQUEST)
+    assert SubmitWhatIf not in list_message_types(api.worker)
+
+
+async def test_polls_of_many_people_reach_the_metadata_store_at_a_bounded_rate(api):
+    job = await submit_what_if(create_call(api.dispatcher, "operator"), REQUEST)
+    calls, start_s = [create_call(api.dispatcher, f"viewer-{index}") for index in range(6)], time.monotonic()
+    jobs = await asyncio.gather(*(get_what_if(call, WaitParameters(id=job.id)) for call in calls))
+    assert [item.status for item in jobs] == ["queued"] * 6
+    assert time.monotonic() - start_s > 0.2
