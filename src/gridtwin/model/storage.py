@@ -122,6 +122,8 @@ def load_system(path: str | os.PathLike[str]) -> System:
         values["grid.importer_revision"] = manifest.layout.importer_revision
         for name, array in manifest.layout.arrays.items():
             values[name] = np.frombuffer(buffer, array.dtype, math.prod(array.shape), array.offset).reshape(array.shape)
+        for name in ("sensors.scan_period_s", "sensors.deadband"):  # As arrays, 27 MB of NaN in every process.
+            values.setdefault(name, np.broadcast_to(np.nan, len(values["sensors.id"])))
         system: System = _construct_dataclass(System, values, "")
     except (OSError, ValueError, KeyError, TypeError, RecursionError, msgspec.DecodeError) as error:
         raise InvalidInputError(f"{manifest_path} does not describe a valid system: {error}") from error

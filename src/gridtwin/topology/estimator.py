@@ -14,6 +14,7 @@ from gridtwin.estimation.estimator import Estimator
 from gridtwin.model.frame import Frame
 from gridtwin.model.state import State
 from gridtwin.model.system import System, list_area_rows
+from gridtwin.runtime.process import release_freed_memory
 from gridtwin.topology.agreement import GroupSet, Proposal, decide_expansion
 from gridtwin.topology.groups import SwitchGroups, has_topology
 from gridtwin.topology.injections import InjectionMemory
@@ -34,12 +35,15 @@ RETENTION_US = 60_000_000
 MAX_IDLE_SHARE = 0.002
 MAX_IDLE_COUNT = 8
 """More needlessly expanded groups than both of these cost more in half a minute than a change of the reduced system."""
+MAX_EXPANDED_NODE_COUNT = 20_000
+"""In the areas of one worker. They take up to 4 kB each, in two variants. Further groups stay compact, and unknown."""
 SPARE_AREA_DELAY_US = 20_000_000
 """A variant that has lasted this long gets the neighbouring workers' areas too, which take twice as long as its own."""
 MAX_IMMEDIATE_BUS_COUNT = 300
 """A reduced system up to this size is replaced within the attempt. A larger one is prepared beside the attempts."""
 STEPS_PER_ATTEMPT = 2
 """Of that preparation, so that it also ends on a worker without idle time."""
+RELEASED_AREAS_PER_STEP = 8
 OFFLINE_PASS_COUNT = 3
 _TAG, _OUTAGE_TAG = create_tag(0xFFFF, 0), create_tag(0xFFFE, 0)
 """No round of the estimator has these indices."""
@@ -159,6 +163,11 @@ class TopologyEstimator:
         for steps in (*self._released, self._active.estimator.release_areas()):
             yield from steps
 
+    def discard_area(self, area: int) -> None:
+        self._active.estimator.discard_area(area)
+        self._states.pop(area, None)
+        self._checkpoints.pop(area, None)
+
     def list_unlocated_openings(self, area: int) -> list[int]:
         rows = self._active.estimator.list_unlocated_openings(area)
         return list(np.flatnonzero(np.isin(self._active.reduction.get_breaker_rows(area), rows)).tolist())
@@ -190,8 +199,8 @@ class TopologyEstimator:
     ) -> dict[int, State]:
         """See `Estimator.estimate`. Unless `is_live`, one worker must have all areas."""
         areas = np.flatnonzero(area_worker == worker_index).tolist()
-        if not areas:
-            return {}
+        if not areas:  # That also ends the searches of its former areas.
+            return await self._active.estimator.estimate(as_of_us, {}, area_worker, worker_index, exchange, is_live)
         own_frames = {area: frame for area in areas if (frame := frames.get(area)) is not None}
         reduced = self._reduce_frames(own_frames)
         solve = partial(self._solve, as_of_us, own_frames, area_worker, worker_index, exchange, is_live)
@@ -274,7 +283,11 @@ class TopologyEstimator:
         until_us = as_of_us + np.where(is_required, RETENTION_US, SUSPICION_INTERVAL_US)
         until_us = np.maximum(self._retained_until_us[rows], until_us * (is_needed | is_required))
         self._retained_until_us[rows] = until_us
-        return frozenset(rows[is_needed | is_expanded & (as_of_us < until_us)].tolist())
+        is_requested = is_needed | is_expanded & (as_of_us < until_us)
+        # Among equal needs, the expanded groups stay, so a worker at the limit does not keep changing its variant.
+        priorities = 2 * np.maximum(self._needs[rows], Need.UNDECIDED) * is_needed + is_expanded
+        selected = self._groups.limit_expansion(rows[is_requested], priorities[is_requested], MAX_EXPANDED_NODE_COUNT)
+        return frozenset(selected.tolist())
 
     def _find_due_groups(self, as_of_us: int) -> BoolArray:
         """Return the groups whose suspicion has lasted long enough, and that an expansion can help."""
@@ -294,6 +307,7 @@ class TopologyEstimator:
     ) -> None:
         candidate, requested = self._candidate, self._list_requested_groups(as_of_us, areas, frames)
         proposal = Proposal(self._active.expanded, requested, has_border_outage=self._has_border_outage)
+        self._release_step()  # A worker may have no idle time.
         if candidate is not None:
             for _ in range(STEPS_PER_ATTEMPT):
                 candidate.advance_preparation()
@@ -333,6 +347,8 @@ class TopologyEstimator:
 
     def _prepare_variant(self, expanded: GroupSet, areas: list[int]) -> Iterator[_Variant | bool]:
         """Yield whether each step could do any work, and finally the variant."""
+        while self._release_step():  # At most two variants exist at a time.
+            yield True
         if self._executor is None:
             variant = self._create_variant(expanded)
         else:
@@ -343,19 +359,25 @@ class TopologyEstimator:
             finally:
                 future.cancel()
             variant = future.result()
-        for area in areas:
-            yield True
-            variant.estimator.prepare([area])
-        for area in areas:
-            yield True
-            variant.estimator.prepare_searches([area])
-            variant.estimator.create_checkpoints([area])  # It builds the codec, which would delay the first attempt.
+        try:
+            for area in areas:
+                yield True
+                variant.estimator.prepare([area])
+            for area in areas:
+                yield True
+                variant.estimator.prepare_searches([area])
+                variant.estimator.create_checkpoints([area])  # It builds the codec, which would delay an attempt.
+        except GeneratorExit:
+            self._released.append(variant.estimator.release_areas())
+            raise
         yield variant
 
     def _prepare_spare_areas(self) -> Iterator[None]:
         for area in sorted(self._spare_areas):
             self._active.estimator.prepare([area])
             yield
+        if self._executor is not None:  # Until now, the next variant was likely to reuse the previous one's memory.
+            self._executor.submit(release_freed_memory)
 
     def _activate_variant(self, expanded: GroupSet, areas: list[int]) -> None:
         """Use the variant with `expanded` from now on, and continue `areas` in it."""
@@ -388,8 +410,9 @@ class TopologyEstimator:
         self._candidate = None
 
     def _release_step(self) -> bool:
-        if self._released and next(self._released[0], False) is False:
-            del self._released[0]
+        for _ in range(RELEASED_AREAS_PER_STEP):
+            if self._released and next(self._released[0], False) is False:
+                del self._released[0]
         return bool(self._released)
 
 

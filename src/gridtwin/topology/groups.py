@@ -75,6 +75,8 @@ class SwitchGroups(SwitchGraph):
         """True for a group that is always expanded: it has several base voltages or gateways, or no section."""
         self._create_sections(is_switch, normal_component)
         self._create_tables()
+        self.node_counts: IndexArray = (self.groups["node_stop"] - self.groups["node_start"]) * ~self.is_irreducible
+        """For each group, the nodes that count toward a limit on expansions."""
         self.can_split = self._find_splittable_groups()
         """False for a group in which a wrong status can only cut off single terminals, as its bay breakers do."""
 
@@ -202,6 +204,13 @@ class SwitchGroups(SwitchGraph):
         ratio[(branches.ratio[branch] != 1) | (branches.shift_deg[branch] != 0)] = np.nan
         ratio[np.isin(branch, self.system.grid.taps.branch_index)] = np.nan
         self.terminals["voltage_ratio"][rows], self.terminals["shift_deg"][rows] = abs(ratio), np.angle(ratio, deg=True)
+
+    def limit_expansion(
+        self, rows: NDArray[np.integer], priorities: NDArray[np.integer], max_node_count: int
+    ) -> Int64Array:
+        """Return those of the groups `rows` with the highest `priorities` that have at most `max_node_count` nodes."""
+        rows = rows[np.argsort(-priorities.astype(np.int64), kind="stable")].astype(np.int64)
+        return rows[np.cumsum(self.node_counts[rows]) <= max_node_count]
 
     def list_doubted_groups(self, area: int, state: State) -> IndexArray:
         """Return the area's groups of which a published `state` has withheld a fresh status."""

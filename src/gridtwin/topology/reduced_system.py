@@ -139,12 +139,11 @@ def _reduce_sensors(
     added = np.searchsorted(kept, templates, side="right") + np.arange(len(templates))
     is_copy[added], rows = False, np.empty(len(is_copy), np.intp)
     rows[is_copy], rows[added] = kept, templates
-    # Every reduction shares the columns without values.
-    shared = {name: getattr(sensors, name)[: len(rows)] for name in groups.undeclared_columns}
+    undeclared = dict.fromkeys(groups.undeclared_columns, np.broadcast_to(np.nan, len(rows)))
     reduced = select_rows(
         sensors,
         rows,
-        **shared,
+        **undeclared,
         id=np.zeros(len(rows), "S1"),
         element_index=element_index[rows],
         is_manual=np.zeros(len(rows), np.bool_),

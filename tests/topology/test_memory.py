@@ -1,0 +1,75 @@
+"""The limits on what a worker expands and keeps."""
+
+import gc
+import weakref
+
+import numpy as np
+import pytest
+
+from gridtwin.model.sensors import SensorKind
+from gridtwin.model.state import Label
+from gridtwin.topology import estimator
+from gridtwin.topology.estimator import TopologyEstimator
+from tests.topology.support import Workers, create_substations, find_loaded_coupler
+from tests.topology.test_live import assert_settles, start_workers
+
+
+def test_worker_expands_no_more_than_its_limit_and_prefers_a_split(monkeypatch):
+    workers = Workers(system := create_substations("double_busbar"), 1)
+    worker, coupler = workers.estimators[0], find_loaded_coupler(system)
+    groups = worker._groups
+    node_counts = groups.groups["node_stop"] - groups.groups["node_start"]
+    monkeypatch.setattr(estimator, "MAX_EXPANDED_NODE_COUNT", limit := 2 * node_counts.max(), raising=False)
+    split_group = groups.bus_group[system.grid.branches.from_bus_index[coupler]]
+    switches = groups.switch_branch[groups.groups["switch_start"]]
+    switches = np.delete(switches, split_group)
+
+    def remove_statuses(case, _):
+        case.is_present[case.find_sensors(SensorKind.BREAKER, switches)] = False
+        return case.get_frames()
+
+    assert_settles(workers.run(40, edit_frames=remove_statuses), is_complete=False)
+    assert 0 < node_counts[list(worker.expanded_groups)].sum() <= limit
+    assert_settles(workers.run(8, [coupler], edit_frames=remove_statuses), is_complete=False)
+    assert split_group in (expanded := worker.expanded_groups)
+    assert node_counts[list(expanded)].sum() <= limit
+    workers.run(44, [coupler], edit_frames=remove_statuses)
+    assert worker.expanded_groups == expanded
+
+
+def test_split_beyond_the_limit_is_unknown(monkeypatch):
+    monkeypatch.setattr(estimator, "MAX_EXPANDED_NODE_COUNT", 0, raising=False)
+    workers = start_workers(system := create_substations("double_busbar"))
+    assert_settles(results := workers.run(8, [coupler := find_loaded_coupler(system)]), is_complete=False)
+    assert results[-1][1].buses["label"][system.grid.branches.from_bus_index[coupler], 0] == Label.UNKNOWN
+
+
+@pytest.fixture
+def disabled_garbage_collector():
+    gc.disable()
+    yield
+    gc.enable()
+
+
+def test_worker_without_idle_time_frees_its_previous_variant(monkeypatch, disabled_garbage_collector):
+    monkeypatch.setattr(estimator, "MAX_IMMEDIATE_BUS_COUNT", 0)
+    monkeypatch.setattr(TopologyEstimator, "advance_deferred_search", lambda _: False)
+    workers = start_workers(system := create_substations("double_busbar"), 1)
+    previous = weakref.ref(workers.estimators[0]._active.reduction.system)
+    workers.run(8, [find_loaded_coupler(system)])
+    assert workers.estimators[0].expanded_groups
+    assert previous() is None
+
+
+def test_discarded_area_continues_from_its_checkpoint_when_it_returns():
+    workers = start_workers(create_substations("double_busbar"))
+    worker = workers.estimators[0]
+    area = weakref.ref(worker._active.estimator.get_area(0))
+    workers.area_worker = np.ones(2, np.int32)
+    workers.estimators[1].adopt(0, workers.states[0], workers.checkpoints[0])
+    workers.run(2)
+    worker.discard_area(0)
+    assert area() is None
+    workers.area_worker = np.arange(2, dtype=np.int32)
+    worker.adopt(0, workers.states[0], workers.checkpoints[0])
+    assert_settles(workers.run(5))
