@@ -192,6 +192,7 @@ Each was read by a model-run reviewer who had not written it, unless the row say
 | settings/test_moving_equipment.py | [Failed once on busy cores](bugs/T1-base-mismatch-with-an-unknown-reactance.md). A version with an unknown reactance must now have its own flow error as the base mismatch, within the same 0.1 MW, and list the assumption. | As strict |
 | archive/test_live_blobs.py, the alarm list's copy | Stubs the steps that now precede it and need credentials | As strict |
 | centres/test_gateway_pair.py, held batches (new) | Failed once on busy cores. A reconnection replaced the table that the test had injected; forcing one gave the same failure, and passes now. | As strict |
+| console/test_past_views.py, an operation after the shown version | [Failed once after a silence](bugs/T7-revision-test-after-a-silence.md). It allows a listed unknown position, and now checks the time of the comparison. | Not yet checked |
 
 | Reproduction script | Why it no longer holds as written | Replacement |
 |---|---|---|

@@ -140,9 +140,13 @@ def test_a_step_back_from_the_live_view_ignores_a_refused_time(page):
 
 
 def test_an_operation_after_the_shown_version_is_no_revision_of_it(page, field, system):
-    """U508: the link has a version from before the trip, and a time after it."""
+    """U508: the link has a version from before the trip, and a time after it.
+
+    A breaker may be listed as unknown: a past state withholds a position that a version just before it lacked.
+    """
     freeze_normal_version(page)
     shown_version, branch = read_version(page), find_branch(system, TRIGGER_NAME)
+    shown_time = page.get_by_label("As of").inner_text()
     click_button(page, "Return to live")
     position = get_section(select_element(page, get_breaker_id(system, branch)), "Position")
     field.open_branches([branch])
@@ -152,7 +156,8 @@ def test_an_operation_after_the_shown_version_is_no_revision_of_it(page, field, 
     differences = get_section(page, "Revised since it was shown")
     expect(differences).to_contain_text("Listed are")
     expect(position).to_contain_text("OPEN")
-    expect(differences).not_to_contain_text("was shown as CLOSED")
+    expect(differences).not_to_contain_text("OPEN")
+    expect(differences).to_contain_text(f"Compared at {shown_time}, the time of the version that was shown.")
 
 
 def test_the_export_of_a_trend_ends_where_its_chart_does(page):
