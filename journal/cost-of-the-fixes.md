@@ -31,3 +31,15 @@ One more run of each, of acf32992 alone, with seed 61104 on another such machine
 | `field_pegase` | 1,039 / never | 5.5 | 64.9 | 7.6 | 0 |
 
 So `field_pegase` can lose a third of its values without a severely disturbed host too. That run was not traced, and has no run of 0.5.0 beside it.
+
+## The storm again, traced
+
+Three more alternating pairs, of 0.5.0 and 9e68dd53, with the seeds 62001 to 62003 and without the checks of accuracy, show **no cost in the storm**.
+[where-the-time-goes](where-the-time-goes.md) has the phases.
+
+| | 0.5.0 | 9e68dd53 |
+|---|---|---|
+| Host wait, s | 92 (disturbed); 16; 13 | 12; 3; 9 |
+| p50, ms | 315; 248; 225 | 246; 234; 227 |
+| p99, ms | 1,641; 416; 351 | 388; 384; 412 |
+| Server cores, without N-1 | 15.4; 15.6; 14.7 | 15.4; 15.4; 15.1 |

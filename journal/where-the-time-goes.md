@@ -33,6 +33,33 @@ The last column is the last worker's excess over the mean, by cause.
 | Store, commit, delivery | 13 | Encoding; two synchronous writes in series (the part, etcd); five hops; a client's decoding |
 | **Total** | **146** | The last three rows are estimates from the kernels' own times, not proofs |
 
+## With the bug fixes of 0.6.0, before its speed work (`9e68dd53`)
+
+Seeds 62001 to 62003, without the checks of accuracy, at host waits of 12, 3 and 9 s: **p50 246, 234 and 227 ms, and p99 388, 384 and 412, on 15.4, 15.4 and 15.1 cores** without N-1.
+That is 1.6 and 2.7 times the limit, and [the same as 0.5.0](cost-of-the-fixes.md#the-storm-again-traced). Seed 62002:
+
+| Phase | Half | 90% | Last | Last, at p99 | Computing | Sending | Searching | Queued | Blocked | The last one's excess |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Lag, and the request | 135 | 137 | 138 | 199 | | | | | | |
+| Frames and loading | 172 | 178 | 181 | 261 | 19 | 1 | 2 | 4 | 21 | blocked 5, CPU time 3 |
+| Condensing | 188 | 190 | 192 | 278 | 7 | 0 | 1 | 1 | 7 | queued 2 |
+| Merge tree | 206 | 208 | 209 | 296 | 8 | 0 | 1 | 1 | 7 | CPU time 2 |
+| Labels | 230 | 233 | 235 | 345 | 18 | 1 | 0 | 2 | 4 | CPU time 3, queued 3 |
+| Store | 247 | 253 | 255 | 371 | 8 | 0 | 1 | 1 | 8 | late start 4 |
+| Commit | | | 274 | 399 | | | | | | |
+| Clients | 289 | 299 | 300 | 436 | | | | | | |
+
+| Samples, mean ms | Total | As-of | Lag | Request | Frames | Condense | Tree | Labels | Store | Commit | Delivery |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 40 to 60% | 233 | -45 | 77 | 7 | 74 | 11 | 17 | 28 | 19 | 22 | 20 |
+| Slowest 1%, seed 62001 | 424 | -39 | 83 | 3 | 104 | 17 | 20 | 31 | 64 | 103 | 27 |
+| Seed 62002 | 405 | -19 | 75 | 6 | 135 | 15 | 20 | 52 | 37 | 41 | 30 |
+| Seed 62003 | 438 | -23 | 199 | 12 | 85 | 14 | 22 | 38 | 15 | 27 | 32 |
+
+No worker is usually the last, and the last is at most 10 ms behind the first half. So the tail is not a slow worker: it is whole versions, delayed in a different step in each run.
+Each of those steps (store and commit, frames, the lag) waits for synchronous writes, which take 1.6 ms at the median and 16 to 26 at p99.
+Log nodes take 7.7 cores, workers 4.0, what-if nodes 1.2, history nodes 1.0, etcd 0.8 and API nodes 0.5.
+
 ## In release 0.5.0 (`5b6edb1` and neighbours)
 
 Mean ms of the samples between the given percentiles, one run each. *As-of* is the wait from the step for an as-of time, which is negative when the step itself starts the attempt.
