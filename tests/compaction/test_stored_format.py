@@ -33,6 +33,6 @@ async def test_a_version_1_directory_opens_and_is_copied_to_empty_peers(tmp_path
         for name in ("b0", "a0"):
             for cut_text, summary in expected["cuts"].items():
                 cut = bytes.fromhex(cut_text)
-                await cluster[name].wait_for_cut(cut, TIMEOUT_S)
+                await cluster[name].wait_for_stored_cut(cut, TIMEOUT_S)
                 assert await asyncio.to_thread(summarize_cut, cluster[name], cut) == summary
         assert await retry_call(cluster.blobs.get, BlobRef(*expected["blob"])) == b"a stored result"

@@ -159,14 +159,16 @@ class IncarnationSimulation(Simulation):
             is_recent = self.now_s < self.store_available_since_s + FENCE_DELAY_S
             assert is_recent, f"{node.name} acknowledges entry {key} beside the store of another incarnation"
 
-    def _check_completeness(self, node, tracker, kinds):
+    def _check_completeness(self, node, tracker, kinds, has_entry):
         visible_keys = {
-            (key, index) for key, stream in node.process.core.streams.items() for index in range(stream.visible_count)
+            (key, index)
+            for key, stream in node.process.core.streams.items()
+            for index in range(max(stream.visible_count, stream.delivered_count))
         }
         foreign_keys = visible_keys - self.legitimate_keys[self.configured[node.name]]
         assert not foreign_keys, f"{node.name} shows entry {min(foreign_keys)} of another incarnation"
         if self._is_current(node.name):
-            super()._check_completeness(node, tracker, kinds)
+            super()._check_completeness(node, tracker, kinds, has_entry)
 
 
 def run_traffic(simulation, duration_s):

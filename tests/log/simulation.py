@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from gridtwin.errors import UnavailableError
 from gridtwin.log.core import ReplicationCore
-from gridtwin.log.entries import StreamKind, get_stream_kind
+from gridtwin.log.entries import READING_KINDS, StreamKind, get_stream_kind
 from gridtwin.log.identity import Identity, propose_token
 from gridtwin.log.membership import Membership, NodeRecord
 from gridtwin.log.messages import LogEntries
@@ -27,6 +27,7 @@ from gridtwin.log.reconfiguration import (
 )
 from gridtwin.log.state import (
     AcknowledgeEntries,
+    DeliverEntries,
     ProtocolLimits,
     PublishEntries,
     SendMessage,
@@ -44,6 +45,7 @@ LIMITS = ProtocolLimits(
     replacement_timeout_s=7.0,
     drain_timeout_s=12.0,
     window_bytes=3 * PAYLOAD_BYTES,
+    queue_bytes=6 * PAYLOAD_BYTES,
     fetch_delay_s=0.5,
     fetch_timeout_s=2.5,
     write_retry_delay_s=1.5,
@@ -76,6 +78,8 @@ class Process:
     core: ReplicationCore | None = None
     drain: DrainSchedule | None = None
     unsynced: dict = field(default_factory=dict)
+    received_keys: set = field(default_factory=set)
+    delivered_counts: dict = field(default_factory=dict)
     is_registered: bool = False
     checked_complete_s: dict = field(default_factory=dict)
 
@@ -183,6 +187,9 @@ class Simulation:
         stream = self.get_core(name).streams.get(key[0])
         return stream is not None and stream.visible_count > key[1]
 
+    def is_delivered(self, name, key):
+        return self.nodes[name].process.delivered_counts.get(key[0], 0) > key[1]
+
     def is_converged(self):
         """Whether three members in good standing are complete and show all that was acknowledged or shown."""
         required = self.acknowledged.keys() | self.published
@@ -253,7 +260,7 @@ class Simulation:
             self._donate_entries(node)
 
     def _publish_version(self, core):
-        counts = {stream_id: stream.visible_count for stream_id, stream in core.streams.items()}
+        counts = {key: max(stream.visible_count, stream.delivered_count) for key, stream in core.streams.items()}
         is_complete = self.now_s - core.live_completeness.complete_s < 2
         has_cut = all(counts.get(stream_id, 0) >= count for stream_id, count in self.head_counts.items())
         if is_complete and self.is_metadata_available and self.random.random() < 0.5 and has_cut:
@@ -394,13 +401,25 @@ class Simulation:
             elif isinstance(action, AcknowledgeEntries):
                 for key in self._check_two_disks(*action):
                     self._record_acknowledgement(node, key)
+            elif isinstance(action, DeliverEntries):
+                keys = self._check_two_disks(*action)
+                start_index = process.delivered_counts.get(action.stream_id, 0)
+                stored_count = len(node.disk.streams.get(action.stream_id, ()))
+                assert action.delivered_count > start_index
+                assert process.received_keys.issuperset(keys[max(start_index, stored_count) :])
+                process.delivered_counts[action.stream_id] = action.delivered_count
+                self.event_counts["delivery_before_sync"] += action.delivered_count > stored_count
+                self.published.update(keys)
             elif isinstance(action, PublishEntries):
+                is_readings = get_stream_kind(action.stream_id) in READING_KINDS
+                assert not is_readings or action.visible_count <= process.delivered_counts[action.stream_id]
                 assert action.visible_count <= len(node.disk.streams[action.stream_id])
                 self.published.update(self._check_two_disks(*action))
             else:
                 self.schedule(0.05, self._apply_notice, node, process, action.membership)
-        self._check_completeness(node, core.live_completeness, [StreamKind.LIVE])
-        self._check_completeness(node, core.history_completeness, list(StreamKind))
+        self._check_completeness(node, core.live_completeness, [StreamKind.LIVE], self.is_delivered)
+        self._check_completeness(node, core.readings_completeness, READING_KINDS, self.is_delivered)
+        self._check_completeness(node, core.history_completeness, list(StreamKind), self.is_visible)
 
     def _record_acknowledgement(self, node, key):
         self.acknowledged.setdefault(key, self.now_s)
@@ -411,6 +430,7 @@ class Simulation:
 
     def _queue_write(self, node, entry):
         unsynced = node.process.unsynced
+        node.process.received_keys.add((entry.stream_id, entry.index))
         if entry.stream_id not in unsynced:
             self.schedule(0.02 + 0.3 * self.random.random(), self._sync, node, node.process, entry.stream_id)
         unsynced.setdefault(entry.stream_id, []).append(entry)
@@ -422,7 +442,7 @@ class Simulation:
         assert len(self.synced_by.get(key, ())) >= 2, f"entry {key} counts as committed but is not on two disks"
         return [(stream_id, index) for index in range(count)]
 
-    def _check_completeness(self, node, tracker, kinds):
+    def _check_completeness(self, node, tracker, kinds, has_entry):
         if node.process.checked_complete_s.get(tracker, 0.0) >= tracker.complete_s:
             return
         previous_s = node.process.checked_complete_s.get(tracker, 0.0)
@@ -431,7 +451,7 @@ class Simulation:
             if time_s < previous_s:
                 break
             if time_s < tracker.complete_s and get_stream_kind(key[0]) in kinds:
-                assert self.is_visible(node.name, key), f"{node.name} claims to be complete but lacks entry {key}"
+                assert has_entry(node.name, key), f"{node.name} claims to be complete but lacks entry {key}"
 
 
 def damage_disk(simulation, name, fault):

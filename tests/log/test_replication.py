@@ -97,7 +97,7 @@ async def test_appends_continue_and_a_replica_restarts_without_the_metadata_stor
 
 async def test_a_stalled_disk_delays_nobody_and_its_queue_is_bounded(tmp_path):
     window_bytes = 100_000
-    async with LogCluster(tmp_path, limits={"window_bytes": window_bytes}) as cluster:
+    async with LogCluster(tmp_path, limits={"window_bytes": window_bytes, "queue_bytes": 2 * window_bytes}) as cluster:
         release = threading.Event()
         write_entries = cluster["c0"].store.write_entries
         cluster["c0"].store.write_entries = lambda entries: release.wait() and write_entries(entries)

@@ -19,14 +19,14 @@ def test_random_schedules_keep_every_invariant_and_converge(first_seed):
         event_counts += simulation.event_counts
         acknowledged_count += len(simulation.acknowledged)
     assert acknowledged_count > 5 * SCHEDULES_PER_CASE
-    for event in ("fetch", "epoch", "power_loss", "write_failure", "drain", *DISK_FAULTS):
+    for event in ("fetch", "epoch", "power_loss", "write_failure", "drain", "delivery_before_sync", *DISK_FAULTS):
         assert event_counts[event] > 20
     for event in ("donation", "salvage"):
         assert event_counts[event] > 0
 
 
 def test_reconfigurations_keep_two_domains_and_the_ability_to_commit():
-    event_counts = sum((reconfiguration.run_schedule(seed).event_counts for seed in range(40)), Counter())
+    event_counts = sum((reconfiguration.run_schedule(seed).event_counts for seed in range(60)), Counter())
     for event in ("epoch", "drain_attempt", "move_back", "failed_join", *reconfiguration.FAULTS):
         assert event_counts[event] > 10
 

@@ -70,7 +70,7 @@ class ShardHistory:
         self._open_scan_count += 1
         try:
             for cut in scan.list_cuts():
-                await self._replica.wait_for_cut(cut, CUT_TIMEOUT_S)
+                await self._replica.wait_for_stored_cut(cut, CUT_TIMEOUT_S)
             models = self._context.models
             system = await models.find_model(scan.model_hash) if scan.model_hash else models.system
             async with self._lock:

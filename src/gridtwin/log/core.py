@@ -4,7 +4,8 @@ Rules (docs/log.md gives the reasons):
 
 1. A stream has one writer, ever. A replica stores a prefix of each stream and never truncates it.
 2. An entry is committed once two members have reported it synced, and visible where it is committed and synced. The two
-   must be in different failure domains, unless the shard has only one.
+   must be in different failure domains, unless the shard has only one. Committed readings are delivered to the live
+   estimate as soon as they have been received, so a replica whose disk stalls still serves frames.
 3. A peer's reports count only while it is a member and until another incarnation of it is accepted.
 4. A replica is in good standing if every acknowledged entry that it lacks is on both other members. It is so once every
    member has found its own entries on two members after seeing it restart. Nothing weaker suffices, because a disk can
@@ -18,12 +19,13 @@ The caller passes monotonic times, calls `handle_tick` after the delay that it l
 import math
 import random
 from collections.abc import Collection, Mapping
+from operator import attrgetter
 
 from gridtwin.errors import UnavailableError
 from gridtwin.log.catch_up import CatchUpPlanner
 from gridtwin.log.completeness import CompletenessTracker
 from gridtwin.log.disk import REFUSAL_STATE, DiskState
-from gridtwin.log.entries import Entry, StreamKind, create_stream_id, get_stream_kind
+from gridtwin.log.entries import READING_KINDS, Entry, StreamKind, create_stream_id, get_stream_kind
 from gridtwin.log.membership import Membership
 from gridtwin.log.messages import LogEntries, LogEpochNotice, LogFetch, LogStatus, PeerMessage, Probe
 from gridtwin.log.segment import RECORD_VERSION
@@ -31,6 +33,7 @@ from gridtwin.log.state import (
     AcknowledgeEntries,
     Action,
     AdoptMembership,
+    DeliverEntries,
     OwnStream,
     PeerState,
     ProtocolLimits,
@@ -63,8 +66,10 @@ class ReplicationCore:
         self.unsettled_streams: dict[int, StreamState] = {}
         """The streams with an entry, here or on a peer, that is not visible here."""
         self.peers: dict[str, PeerState] = {}
-        self.live_completeness = CompletenessTracker([StreamKind.LIVE])
-        self.history_completeness = CompletenessTracker(list(StreamKind))
+        self.live_completeness = CompletenessTracker([StreamKind.LIVE], attrgetter("delivered_count"))
+        self.readings_completeness = CompletenessTracker(READING_KINDS, attrgetter("delivered_count"))
+        self.history_completeness = CompletenessTracker(list(StreamKind), attrgetter("visible_count"))
+        self._trackers = self.live_completeness, self.readings_completeness, self.history_completeness
         self.is_in_standing = False
         self.has_published_entries = False
         """The caller sets this once it has passed all that the newest version names to `require_entries`."""
@@ -180,7 +185,7 @@ class ReplicationCore:
         self._rotate_stream(kind, now_s)
         own = self._own_streams.get(kind)
         if not self._has_queue_space(kind) or (own is not None and own.state.committed_count < own.window_start_index):
-            raise UnavailableError(f"log node {self.name} has over {self.limits.window_bytes} bytes awaiting fsync")
+            raise UnavailableError(f"log node {self.name} has too many bytes awaiting fsync")
 
     def append(
         self, kind: StreamKind, payload: bytes, min_event_us: int, max_event_us: int, now_s: float, plain_bytes: int = 0
@@ -202,7 +207,7 @@ class ReplicationCore:
             own.segment_bytes, own.segment_start_s = 0, now_s
         entry = Entry(stream.stream_id, stream.received_count, min_event_us, max_event_us, payload, starts_segment)
         message = LogEntries(self.name, stream.stream_id, [entry], False)
-        recipients = [name for name in self.peers if stream.peer_counts.get(name, 0) >= own.window_start_index]
+        recipients = [name for name in self.peers if self._is_in_window(name, own)]
         self._store_entry(stream, entry, now_s)
         self._actions.extend(SendMessage(name, message) for name in recipients)
         own.append_s = now_s
@@ -338,7 +343,10 @@ class ReplicationCore:
         return own is not None and own.state is stream
 
     def _has_queue_space(self, kind: StreamKind) -> bool:
-        return self._queued_bytes[kind] < 2 * self.limits.window_bytes
+        return self._queued_bytes[kind] < self.limits.queue_bytes
+
+    def _is_in_window(self, peer_name: str, own: OwnStream) -> bool:
+        return self.peers[peer_name].get_received_count(own.state) >= own.window_start_index
 
     def get_storing_statuses(self, now_s: float) -> list[LogStatus]:
         return [
@@ -360,6 +368,15 @@ class ReplicationCore:
         self._queued_bytes[stream.kind] += len(entry.payload)
         self.unsettled_streams[stream.stream_id] = stream
         self._actions.append(WriteEntry(entry))
+        self._deliver_entries(stream)
+
+    def _deliver_entries(self, stream: StreamState) -> None:
+        delivered_count = min(stream.received_count, stream.committed_count)
+        if delivered_count > stream.delivered_count and stream.kind in READING_KINDS:
+            stream.delivered_count = delivered_count
+            self._actions.append(DeliverEntries(stream.stream_id, delivered_count))
+            self.live_completeness.handle_progress(stream)
+            self.readings_completeness.handle_progress(stream)
 
     def _update_stream(self, stream: StreamState, reported_committed_count: int = 0) -> None:
         stream_id = stream.stream_id
@@ -368,21 +385,24 @@ class ReplicationCore:
         quorum_count = self._count_quorum_entries(stream) if has_shared_domain else two_disk_count
         committed_count = max(quorum_count, reported_committed_count)
         if committed_count > stream.committed_count:
-            stream.committed_count = committed_count
+            previous_count, stream.committed_count = stream.committed_count, committed_count
             self._mark_changed(stream)
             if stream.is_written_here:
                 self._actions.append(AcknowledgeEntries(stream_id, committed_count))
-            is_awaited = committed_count > stream.durable_count or has_shared_domain
-            if stream.is_written_here and stream.kind == StreamKind.LIVE and is_awaited:
-                # The peers acknowledge only to the writer, so they would otherwise wait for its disk or a heartbeat.
+            if stream.is_written_here and stream.kind == StreamKind.LIVE:
+                # The peers acknowledge only to the writer, so they would otherwise wait for a disk or a heartbeat.
+                own = self._own_streams.get(stream.kind)
+                is_awaited = committed_count > stream.durable_count or has_shared_domain
                 for peer in self.peers.values():
-                    peer.is_status_due = True
+                    is_behind = stream.peer_counts.get(peer.name, 0) < previous_count
+                    is_receiving = own is not None and self._is_in_window(peer.name, own)
+                    peer.is_status_due |= is_awaited or (is_behind and is_receiving)
+        self._deliver_entries(stream)
         visible_count = min(stream.durable_count, stream.committed_count)
         if visible_count > stream.visible_count:
             stream.visible_count = visible_count
             self._actions.append(PublishEntries(stream_id, visible_count))
-            self.live_completeness.handle_visible(stream)
-            self.history_completeness.handle_visible(stream)
+            self.history_completeness.handle_progress(stream)
         if self._redundancy_counts.get(stream_id, math.inf) <= two_disk_count:
             del self._redundancy_counts[stream_id]
         if stream.reordered or visible_count < max(highest_count, stream.received_count, stream.committed_count):
@@ -398,8 +418,8 @@ class ReplicationCore:
     def _forget_reports(self, peer: PeerState) -> None:
         for stream in self.streams.values():
             stream.peer_counts.pop(peer.name, None)
-        self.live_completeness.remove_witness(peer.name)
-        self.history_completeness.remove_witness(peer.name)
+        for tracker in self._trackers:
+            tracker.remove_witness(peer.name)
 
     def _start_redundancy_check(self) -> None:
         for stream in self.streams.values():
@@ -417,7 +437,8 @@ class ReplicationCore:
         # Back off, or a peer that is always too slow would cause a new stream every second.
         interval_s, age_s = self._rotation_intervals_s[kind], now_s - own.opened_s
         is_faster_peer_lost = max(counts.get(name, 0) for name in self._partner_names) < own.state.committed_count
-        if age_s >= interval_s or is_faster_peer_lost:
+        is_peer_excluded = not all(self._is_in_window(name, own) for name in counts)
+        if (is_peer_excluded and age_s >= interval_s) or is_faster_peer_lost:
             del self._own_streams[kind]
             longer_interval_s = min(2 * interval_s, limits.max_rotation_interval_s)
             is_recurring = age_s < 4 * interval_s
@@ -452,6 +473,11 @@ class ReplicationCore:
             is_stalled=self.is_stalled,
             is_caught_up=self.is_caught_up(now_s),
             working_peers=[item.sender for item in self.get_storing_statuses(now_s) if not item.is_stalled],
+            received_counts={
+                stream_id: stream.received_count
+                for stream_id, stream in self.unsettled_streams.items()
+                if stream.queued_bytes
+            },
         )
         peer.sent_s, peer.is_status_due = now_s, False
         self._actions.append(SendMessage(peer.name, status))
@@ -498,8 +524,8 @@ class ReplicationCore:
         if not (self.is_in_standing and self.is_epoch_confirmed):
             self._update_standing(now_s)
         if self.is_in_standing and status.is_in_standing and status.epoch == self.membership.epoch:
-            self.live_completeness.add_witness(peer.name, echo.sent_s, self.unsettled_streams.values())
-            self.history_completeness.add_witness(peer.name, echo.sent_s, self.unsettled_streams.values())
+            for tracker in self._trackers:
+                tracker.add_witness(peer.name, echo.sent_s, self.unsettled_streams.values())
 
     def _update_standing(self, now_s: float) -> None:
         statuses = self.get_current_statuses(now_s)

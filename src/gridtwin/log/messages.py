@@ -53,6 +53,8 @@ class LogStatus(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_caught_up: bool = False
     working_peers: list[str] = []
     """Those that are in contact with the sender, and say `is_working`."""
+    received_counts: dict[int, int] = {}
+    """By stream, while the sender's disk is behind. They serve only for flow control."""
 
     @property
     def is_working(self) -> bool:

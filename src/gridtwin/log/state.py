@@ -22,7 +22,9 @@ class ProtocolLimits:
     caught_up_age_s: float = 10.0
     """A replica counts as caught up if it has the entries of every kind up to this age."""
     window_bytes: int = 16 * 2**20
-    """Per stream: the most that is pushed ahead of a peer's fsync, or appended ahead of the acknowledgement."""
+    """Per stream: the most that is pushed ahead of a peer's receipt, or appended ahead of the acknowledgement."""
+    queue_bytes: int = 96 * 2**20
+    """Per kind: the most that waits for this replica's disk. It covers a stall of 4 s in the storm."""
     fetch_delay_s: float = 0.025
     """How long a missing entry is assumed to be in flight from its writer."""
     fetch_timeout_s: float = 1.0
@@ -45,6 +47,9 @@ class StreamState:
     committed_count: int = 0
     """Entries that are known to have been synced on two disks, not necessarily this one."""
     visible_count: int = 0
+    delivered_count: int = 0
+    """Entries that are committed and have been received, so that the live estimate can use them. It is at least
+    `visible_count`, and a failed write does not lower it."""
     peer_counts: dict[str, int] = field(default_factory=dict)
     """The durable count that each peer's accepted incarnation has reported."""
     is_written_here: bool = False
@@ -85,6 +90,10 @@ class PeerState:
     @property
     def record_version(self) -> int:
         return 0 if self.status is None else self.status.record_version
+
+    def get_received_count(self, stream: StreamState) -> int:
+        queued_count = 0 if self.status is None else self.status.received_counts.get(stream.stream_id, 0)
+        return max(stream.peer_counts.get(self.name, 0), queued_count)
 
     def get_silence_s(self, now_s: float) -> float:
         return now_s - max(self.contact_s, self.joined_s)
@@ -130,6 +139,13 @@ class AcknowledgeEntries(NamedTuple):
     committed_count: int
 
 
+class DeliverEntries(NamedTuple):
+    """Pass the readings below `delivered_count` to the listeners. They need not be on this replica's disk yet."""
+
+    stream_id: int
+    delivered_count: int
+
+
 class PublishEntries(NamedTuple):
     stream_id: int
     visible_count: int
@@ -141,4 +157,4 @@ class AdoptMembership(NamedTuple):
     membership: Membership
 
 
-Action = SendMessage | WriteEntry | ServeFetch | AcknowledgeEntries | PublishEntries | AdoptMembership
+Action = SendMessage | WriteEntry | ServeFetch | AcknowledgeEntries | DeliverEntries | PublishEntries | AdoptMembership

@@ -136,7 +136,7 @@ def describe_replica(replica: "Replica") -> LogNodeStatus:
     elif not core.is_in_standing:
         state = "recovering"
     else:
-        is_current = core.is_caught_up(time.monotonic())
+        is_current = core.is_caught_up(time.monotonic()) and not core.is_stalled
         state = "serving" if is_current and replica.is_complete(core.limits.contact_timeout_s) else "catching_up"
     streams = core.streams.values()
     peers = [
