@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import errno
 import threading
+import time
 
 import pytest
 
@@ -61,7 +62,7 @@ async def test_a_replica_follows_the_storm_while_its_disk_stalls_for_two_seconds
             await replica.wait_for_cut(get_cut(entry_id), TIMEOUT_S)
             assert len(delivered) == count
         assert (entry_id.index, replica.core.streams[entry_id.stream_id].durable_count) == (len(payloads) - 1, 0)
-        appended_s = asyncio.get_running_loop().time()
+        appended_s = time.monotonic()
         await wait_until(lambda: replica.core.live_completeness.complete_s > appended_s)
         await wait_until(lambda: replica.core.readings_completeness.complete_s > appended_s)
     assert await cluster.read_payloads(stalled_name) == [entry.payload for entry in delivered] == payloads
@@ -106,3 +107,17 @@ async def test_entries_whose_write_fails_after_their_delivery_are_stored_later_a
     assert scan_payloads(replica, cut) == payloads[:2]
     await cluster.append("a0", payloads[2])
     assert await cluster.read_payloads("c0") == [entry.payload for entry in cluster.delivered["c0"]] == payloads
+
+
+async def test_a_writer_blames_the_disks_only_while_both_peers_answer_and_have_its_entry(cluster):
+    writer = cluster["a0"]
+    await cluster.append("a0", b"committed")
+    assert not writer.is_waiting_for_disks()
+    with stall_disk(cluster["b0"]), stall_disk(cluster["c0"]):
+        acknowledgement = writer.append(StreamKind.LIVE, b"reading", 0, 0)
+        assert not writer.is_waiting_for_disks()
+        await wait_until(writer.is_waiting_for_disks)
+        cluster["c0"].core.handle_message = lambda *_: None
+        await wait_until(lambda: time.monotonic() - writer.core.peers["c0"].contact_s > 0.2)
+        assert not writer.is_waiting_for_disks()
+    await asyncio.wait([acknowledgement])

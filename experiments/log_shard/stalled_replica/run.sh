@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Like benchmarks/live_path/run.sh, with stalled disks and the gridtwin in PATH.
-# Usage: STALLED_NODES=log-0-0,log-1-2 run.sh RUN_DIRECTORY SCENARIO SEED [options of gridtwin bench]
+# Usage: STALLED_NODES=log-0-0,log-0-1,log-0-2 run.sh RUN_DIRECTORY SCENARIO SEED [options of gridtwin bench]
 script_directory="$(cd "$(dirname "$0")" && pwd)"
 tracer_directory="$script_directory/../../../benchmarks/live_path"
 run_directory=$1 scenario=$2 seed=$3

@@ -1,4 +1,4 @@
-"""Runs a command with a block device that stalls, in $STALLED_DIRECTORY. It needs root and a mount namespace of its own.
+"""Runs a command with a block device that stalls, in $STALLED_DIRECTORY. It needs root and its own mount namespace.
 
 The device is a loop device whose file is on another file system, which is frozen for each stall. Both are in memory, so
 that the machine's own disk adds no stalls. With `--bytes-per-s`, the stalls are those of a token bucket.

@@ -91,6 +91,8 @@ class Channel:
         self._queue_delay_s = 0.0
         """By how much the last acknowledgement took longer than the fastest one."""
         self._response_time_s = 0.0
+        self._sync_pending_s = 0.0
+        """When the node last said that only the shard's disks delay its responses. The timeouts restart then."""
 
     def create_hello(self) -> wire.Hello:
         hello = self.delivery.callbacks.create_hello(self.delivery, self.name)
@@ -113,22 +115,29 @@ class Channel:
 
     def get_response_wait_s(self, now_s: float) -> float:
         for item in self.in_flight.values():
-            wait_s = now_s - max(item.sent_s, self._get_retry_time_s()) - 2 * self.lag_s
+            wait_s = now_s - self._get_wait_start_s(item) - 2 * self.lag_s
             # A node that still answers is only slow, as its peers may be too, and gets a longer timeout.
             return max(self.get_silence_s(now_s), wait_s / SLOW_NODE_FACTOR)
         return 0.0
 
     def get_silence_s(self, now_s: float) -> float:
         for item in self.in_flight.values():
-            return now_s - max(item.sent_s, self._get_retry_time_s(), self._response_time_s) - 2 * self.lag_s
+            return now_s - max(self._get_wait_start_s(item), self._response_time_s) - 2 * self.lag_s
         return 0.0
 
     def get_earliest_timeout_s(self, now_s: float) -> float:
         """Return a time before which `get_response_wait_s` cannot exceed `timeout_s`, whatever is sent meanwhile."""
         for item in self.in_flight.values():
-            silence_end_s = max(item.sent_s, self._response_time_s) + self.timeout_s
-            return min(silence_end_s, item.sent_s + SLOW_NODE_FACTOR * self.timeout_s)
+            start_s = max(item.sent_s, self._sync_pending_s)
+            silence_end_s = max(start_s, self._response_time_s) + self.timeout_s
+            return min(silence_end_s, start_s + SLOW_NODE_FACTOR * self.timeout_s)
         return now_s + self.timeout_s
+
+    def _get_wait_start_s(self, item: Item) -> float:
+        return max(item.sent_s, self._get_retry_time_s(), self._sync_pending_s)
+
+    def handle_sync_pending(self) -> None:
+        self._sync_pending_s = time.monotonic()
 
     def _get_retry_time_s(self) -> float:
         connection = self.link.connection
@@ -189,7 +198,7 @@ class Channel:
             self._response_time_s, self._queue_delay_s = now_s, latency_s - self._min_latency_s
             if self._queue_delay_s - 2 * self.lag_s < MAX_QUEUE_DELAY_S:
                 self._window += self._window < MAX_IN_FLIGHT_COUNT
-            else:
+            elif item.sent_s > self._sync_pending_s:  # Otherwise the disks were slow, and the link may not be.
                 self._window = min(self._window, len(self.in_flight) // 2 + 1)
             self.in_flight_bytes -= item.message_size
         if item is not None and (batch := item.batch) is not None:

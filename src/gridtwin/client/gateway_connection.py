@@ -99,6 +99,8 @@ class Connection(asyncio.Protocol):
             self._link.record_members(membership.replicas, membership.fallbacks)
         elif message_type == MessageType.MOVE and self._link.connection is self:
             self._link.request_move(wire.decode_control(message, wire.Move).address)
+        elif message_type == MessageType.SYNC_PENDING and self._link.connection is self:
+            owner.handle_sync_pending()
         elif message_type == MessageType.CREDIT and self._link.connection is self:
             owner.handle_control(wire.decode_control(message, wire.Credit))
 

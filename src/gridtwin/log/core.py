@@ -46,6 +46,7 @@ from gridtwin.log.state import (
 
 MAX_STREAM_ENTRY_COUNT = 2**31
 DISK_RETRY_DELAY_S = 5.0
+RESPONSIVE_HEARTBEAT_COUNT = 5
 
 
 class ReplicationCore:
@@ -150,6 +151,17 @@ class ReplicationCore:
 
     def has_silent_peer(self, now_s: float) -> bool:
         return any(peer.get_silence_s(now_s) > self.limits.contact_timeout_s for peer in self.peers.values())
+
+    def is_waiting_for_disks(self, now_s: float) -> bool:
+        """Whether both peers answer, and have received this replica's oldest live entry that is not committed."""
+        own, max_silence_s = (
+            self._own_streams.get(StreamKind.LIVE),
+            RESPONSIVE_HEARTBEAT_COUNT * self.limits.heartbeat_interval_s,
+        )
+        return own is not None and all(
+            now_s - peer.contact_s < max_silence_s and peer.get_received_count(own.state) > own.state.committed_count
+            for peer in self.peers.values()
+        )
 
     def require_entries(self, counts: Mapping[int, int]) -> None:
         """Note that the entries below `counts` are committed. The replica is not complete until it shows them."""

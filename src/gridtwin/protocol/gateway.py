@@ -43,6 +43,7 @@ class MessageType(IntEnum):
     MEMBERSHIP = 23
     CLOCK_RESPONSE = 24
     MOVE = 25
+    SYNC_PENDING = 26
 
 
 class SensorTable(msgspec.Struct, frozen=True):
@@ -148,6 +149,10 @@ class Move(msgspec.Struct, frozen=True):
     address: Address
 
 
+class SyncPending(msgspec.Struct, frozen=True):
+    """All replicas have the connection's oldest live batch, and wait for their disks. A switch would gain nothing."""
+
+
 class Failure(msgspec.Struct, frozen=True):
     """The node closes the connection; `code` is that of a GridtwinError."""
 
@@ -205,6 +210,7 @@ Control = (
     | Membership
     | ClockResponse
     | Move
+    | SyncPending
 )
 ControlType = TypeVar("ControlType", bound=Control)
 _MESSAGE_TYPES = {message_type.name.title().replace("_", ""): message_type for message_type in MessageType}
