@@ -158,6 +158,12 @@ class JobProcess:
                 return f"made no progress for {stalled_s:g} s"
             if time.monotonic() > deadline_s:
                 return f"took over timeout_s={self._timeout_s:g}"
+            if (cause := self._check_sample(cpu_time_s, states)) is not None:
+                return cause
+        return None
+
+    def _check_sample(self, cpu_time_s: float, states: set[str]) -> str | None:
+        """A subclass can return a further cause to give the child up, from a sample of `_read_activity`."""
         return None
 
 

@@ -15,7 +15,6 @@ from gridtwin.model.times import format_time
 from gridtwin.protocol.contingencies import BaseCaseSummary, ContingencyRequest, ContingencyRun, ContingencyStatus
 from gridtwin.runtime.config import NodeConfig
 from gridtwin.runtime.context import NodeContext
-from gridtwin.runtime.launcher import get_module_command
 from gridtwin.versions.reader import VersionReader
 from gridtwin.whatif.contingencies.messages import (
     AnalyzeShare,
@@ -28,7 +27,7 @@ from gridtwin.whatif.contingencies.messages import (
     ShareResult,
 )
 from gridtwin.whatif.contingencies.runs import Run, RunTable
-from gridtwin.whatif.memory import PreemptibleProcess
+from gridtwin.whatif.contingencies.solver_priority import SolverProcess
 
 FIRST_RUN_DELAY_S = 15.0
 """A cluster that has just started has few readings, and little CPU to spare."""
@@ -51,8 +50,7 @@ logger = structlog.get_logger()
 class ContingencyService:
     def __init__(self, context: NodeContext, reader: VersionReader) -> None:
         self._context, self._reader, self._table = context, reader, RunTable()
-        command = get_module_command("gridtwin.whatif.contingencies.solver_process")
-        self._process = PreemptibleProcess("contingency", command, SHARE_TIMEOUT_S)
+        self._process = SolverProcess(SHARE_TIMEOUT_S)
         self.preempt_solver = self._process.preempt_child
         self._jobs: WeakKeyDictionary[Run, AnalyzeShare] = WeakKeyDictionary()
         self._answering_names: set[str] = set()

@@ -1,5 +1,6 @@
-"""The child of a what-if node that solves shares of N-1 runs, at background priority."""
+"""The child of a what-if node that solves shares of N-1 runs, by default at background priority."""
 
+import sys
 import time
 
 import msgspec
@@ -43,5 +44,5 @@ class ShareSolver:
 
 
 if __name__ == "__main__":
-    prepare_child(Priority.BACKGROUND)
+    prepare_child(Priority[sys.argv[1]] if len(sys.argv) > 1 else Priority.BACKGROUND)
     serve_jobs(AnalyzeShare, ShareSolver().solve_share, release_freed_memory)
