@@ -56,6 +56,15 @@ class ReplayChannel(Channel):
         spooled_count = self.delivery.cold_segments.reading_count
         return self._queued_reading_count + spooled_count + (self.source.remaining_reading_count if self.source else 0)
 
+    @property
+    def needs_every_tick(self) -> bool:
+        """It does not while it awaits credit, as nearly all gateways of a reconnection storm do, or has no work."""
+        if self._request_time_s is not None and self.link.is_open and not self.link.is_changing:
+            return False
+        return bool(
+            self.link.is_open or self.queue or self.remaining_reading_count or self.delivery.cold_segments.segments
+        )
+
     def enqueue_item(self, item: Item) -> None:
         self.queue.append(item)
         self._queued_reading_count += item.reading_count or 1
@@ -121,6 +130,7 @@ class ReplayChannel(Channel):
         self._request_time_s, self._credit = None, credit
         self._use_credit(now_s)
         self.handle_tick(now_s)
+        self.request_tick()
 
     def _use_credit(self, now_s: float) -> None:
         """Send as much of the credit as the window allows. The rest waits for acknowledgements."""
