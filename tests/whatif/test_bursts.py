@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import time
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock
 
@@ -14,9 +13,17 @@ from gridtwin.api.routes.what_if import WaitParameters, get_what_if, submit_what
 from gridtwin.api.routing import Call
 from gridtwin.client.operator import OperatorClient
 from gridtwin.errors import NotFoundError, UnavailableError
+from gridtwin.log.head.checked_store import CheckedStore
+from gridtwin.log.head.manifest import HEAD_KEY, Head, encode_record
+from gridtwin.log.head.witness import VersionWitness
 from gridtwin.protocol.switching import SwitchingOrder
 from gridtwin.runtime.config import Address
+from gridtwin.runtime.metadata_store import Versioned
 from gridtwin.runtime.profile import ConnectionProfile
+from gridtwin.runtime.rate_limits import RateLimit
+from gridtwin.whatif import pacing
+from gridtwin.whatif.batched_reads import create_batching_store
+from gridtwin.whatif.dispatch import POLL_BATCH_SIZE
 from gridtwin.whatif.messages import SubmitWhatIf
 from tests.whatif.cases import load_unlimited_system
 from tests.whatif.test_dispatch import REQUEST, create_answers, create_dispatcher, list_message_types, start_idle_worker
@@ -97,9 +104,56 @@ async def test_an_abandoned_submission_starts_no_job(api):
     assert SubmitWhatIf not in list_message_types(api.worker)
 
 
-async def test_polls_of_many_people_reach_the_metadata_store_at_a_bounded_rate(api):
-    job = await submit_what_if(create_call(api.dispatcher, "operator"), REQUEST)
-    calls, start_s = [create_call(api.dispatcher, f"viewer-{index}") for index in range(6)], time.monotonic()
-    jobs = await asyncio.gather(*(get_what_if(call, WaitParameters(id=job.id)) for call in calls))
-    assert [item.status for item in jobs] == ["queued"] * 6
-    assert time.monotonic() - start_s > 0.2
+class CountingStore:
+    """Has a head, and no other key."""
+
+    def __init__(self):
+        self.requests = []
+
+    async def get(self, key):
+        return (await self.get_many([key]))[0]
+
+    async def get_many(self, keys):
+        self.requests.append(list(keys))
+        await asyncio.sleep(0)
+        return [Versioned(encode_record(Head(1, None)), 1) if key == HEAD_KEY else None for key in keys]
+
+
+async def test_concurrent_checked_reads_share_a_request_that_ends_with_the_head():
+    store = create_batching_store(CheckedStore(counting := CountingStore(), VersionWitness()))
+    assert await asyncio.gather(*(store.get(key) for key in "abca")) == [None] * 4
+    assert counting.requests == [["b", "c", "a", HEAD_KEY]]
+
+
+async def test_a_checked_read_shares_no_request_that_was_issued_before_it():
+    store = create_batching_store(CheckedStore(counting := CountingStore(), VersionWitness()))
+    first = asyncio.create_task(store.get("a"))
+    while not counting.requests:
+        await asyncio.sleep(0)
+    await asyncio.gather(first, store.get("a"))
+    assert len(counting.requests) == 2
+
+
+async def test_polls_of_many_people_are_admitted_together(api, monkeypatch):
+    monkeypatch.setattr(pacing, "PROMPT_REQUESTS", RateLimit("none", 1e-9, 0))
+    dispatcher, iteration_counts, loop_state = create_dispatcher(api.worker, answers=api.answers), [], [0]
+    job = await submit_what_if(create_call(dispatcher, "operator"), REQUEST)
+    api.answers.get_answer.side_effect = lambda _: iteration_counts.append(loop_state[0])
+
+    async def poll_job(index):
+        for _ in range(index):
+            await asyncio.sleep(0)
+        return await get_what_if(create_call(dispatcher, f"viewer-{index}"), WaitParameters(id=job.id))
+
+    monkeypatch.setattr(pacing, "BATCH_INTERVAL_S", TIMEOUT_S)
+    polls = asyncio.gather(*map(poll_job, range(POLL_BATCH_SIZE + 1)))
+    for batch_count in (POLL_BATCH_SIZE, 1):
+        for _ in range(100):
+            await asyncio.sleep(0)
+        dispatcher._polls._admit_batch()
+        for _ in range(100):
+            loop_state[0] += 1
+            await asyncio.sleep(0)
+        assert iteration_counts == [iteration_counts[0]] * batch_count
+        iteration_counts.clear()
+    assert {item.status for item in await polls} == {"queued"}

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import math
 import time
+from collections.abc import Callable
 from weakref import WeakKeyDictionary
 
 import msgspec
@@ -52,6 +53,8 @@ class ContingencyService:
         self._context, self._reader, self._table = context, reader, RunTable()
         self._process = SolverProcess(SHARE_TIMEOUT_S)
         self.preempt_solver = self._process.preempt_child
+        self.is_deferred: Callable[[], bool] = bool
+        """While it returns True, the continuous analysis starts no share."""
         self._jobs: WeakKeyDictionary[Run, AnalyzeShare] = WeakKeyDictionary()
         self._answering_names: set[str] = set()
         self._exchanges: dict[str, asyncio.Task[None]] = {}
@@ -109,6 +112,8 @@ class ContingencyService:
     def _get_continuous_delay_s(self) -> float:
         if not self._context.config.contingencies.cores_per_node:
             return math.inf
+        if self.is_deferred():
+            return RETRY_DELAY_S
         start_s = self._table.running.retry_at_s if self._table.running else max(self._first_run_s, self._next_run_s)
         return max(start_s, self._next_share_s) - time.monotonic()
 
