@@ -13,7 +13,7 @@ from gridtwin.estimation.compilation import (
     compile_inline,
     widen_integer,
 )
-from gridtwin.estimation.measurements.readings import is_significant, is_usable
+from gridtwin.estimation.measurements.readings import MIN_VOLTAGE_PU, is_significant, is_usable
 from gridtwin.estimation.network.layout import (
     BOTH_CLOSED,
     DEAD,
@@ -25,9 +25,11 @@ from gridtwin.estimation.network.layout import (
     UNDETERMINED,
     Tables,
 )
+from gridtwin.estimation.network.outages import is_exact_zero
 from gridtwin.estimation.network.physics import compute_voltage_ratio, wrap_angle
 from gridtwin.estimation.parameters import MAX_CONFIRMATION_DELAY_US
 from gridtwin.model.frame import NO_AGE_US
+from gridtwin.model.sensors import MAX_SCAN_PERIOD_S
 
 MIN_ROTATION_RAD = 0.05
 """A smaller misalignment is left to the solve, in which a rotation is exactly linear."""
@@ -38,11 +40,14 @@ RATE_TOLERANCE = 0.01
 """In radians per second: load changes alone make the rates of angle readings scatter less than this."""
 MIN_SOURCELESS_BUS_COUNT = 4
 """Readings at fewer buses than this do not prove that an island is energized although the model has no source in it."""
+MIN_OUTVOTING_RATIO = 20
+"""With this many dead voltage sensors for each bus that reads live, only the surroundings of those are disputed."""
+RESTORATION_MEMORY_US = round(1e6 * MAX_SCAN_PERIOD_S) + MAX_CONFIRMATION_DELAY_US
 NO_RANK = np.iinfo(np.int64).max
 
 
 @compile_inline
-def _find_root(parent: IndexArray, item: int) -> int:
+def find_root(parent: IndexArray, item: int) -> int:
     while parent[item] != item:
         parent[item] = parent[parent[item]]
         item = parent[item]
@@ -50,8 +55,8 @@ def _find_root(parent: IndexArray, item: int) -> int:
 
 
 @compile_inline
-def _join_sets(parent: IndexArray, first: int, second: int) -> None:
-    first, second = _find_root(parent, first), _find_root(parent, second)
+def join_sets(parent: IndexArray, first: int, second: int) -> None:
+    first, second = find_root(parent, first), find_root(parent, second)
     parent[max(first, second)] = min(first, second)
 
 
@@ -73,6 +78,16 @@ def _get_live_age(tables: Tables, index: int) -> int:
     return age_us
 
 
+@compile_inline
+def _get_restoration_age(tables: Tables, index: int) -> int:
+    """Return the age of a step from dead to live in the voltage of bus `index`, while scans may precede it."""
+    fact, row = tables.facts[2 * index + 1], tables.rows[2 * index + 1]
+    if not (fact.step_size > MIN_VOLTAGE_PU and is_usable(row)):
+        return NO_AGE_US
+    age_us = widen_integer(fact.time_us - fact.step_time_us + row.age_us)
+    return age_us if age_us <= RESTORATION_MEMORY_US else NO_AGE_US
+
+
 @compile_allocating
 def summarize_components(tables: Tables, components: RecordArray) -> int:
     """Label each bus with its component, describe the components, and return their count.
@@ -84,24 +99,25 @@ def summarize_components(tables: Tables, components: RecordArray) -> int:
     for index in range(len(tables.branches)):
         branch, end = tables.branches[index], ends[2 * index]
         if not branch.is_tie and may_be_closed(branch.modelled):
-            _join_sets(possible, widen_integer(end.bus), widen_integer(end.far_bus))
+            join_sets(possible, widen_integer(end.bus), widen_integer(end.far_bus))
             if branch.modelled == BOTH_CLOSED:
-                _join_sets(closed, widen_integer(end.bus), widen_integer(end.far_bus))
+                join_sets(closed, widen_integer(end.bus), widen_integer(end.far_bus))
     count = 0
     for index in range(tables.own_count):
-        bus, root = buses[index], _find_root(closed, index)
+        bus, root = buses[index], find_root(closed, index)
         bus.component = count if root == index else buses[root].component
         component = components[bus.component]
         if root == index:
             count += 1
-            component.group, component.reference_rank = buses[_find_root(possible, index)].component, NO_RANK
+            component.group, component.reference_rank = buses[find_root(possible, index)].component, NO_RANK
             component.live_count = component.dead_count = component.angle_count = component.oldest_angle_age_us = 0
             component.angle_cosine = component.angle_sine = 0.0
             component.rate_count, component.rate_sum, component.rate_square_sum = 0, 0.0, 0.0
             component.has_angle_sensor = component.had_slack = component.has_current_voltage = False
             component.newest_angle_age_us = component.live_age_us = NO_AGE_US
             component.has_slack = component.has_source = component.has_readings = False
-            component.has_unconfirmed_opening = False
+            component.has_unconfirmed_opening = component.has_inexact_zero = False
+            component.restoration_age_us = NO_AGE_US
         component.live_count += bus.reading == LIVE
         if bus.reading == LIVE and component.live_age_us > MAX_CONFIRMATION_DELAY_US:
             component.live_age_us = min(component.live_age_us, _get_live_age(tables, index))
@@ -109,6 +125,8 @@ def summarize_components(tables: Tables, components: RecordArray) -> int:
         # The statuses may be wrong instead of a doubted voltage, so the bus is not shown as de-energized.
         component.has_current_voltage |= bus.has_live_reading and rows[2 * index + 1].verdict == REJECTED
         component.dead_count += bus.dead_sensor_count
+        component.has_inexact_zero |= bus.dead_sensor_count > 0 and not is_exact_zero(tables, 2 * index + 1)
+        component.restoration_age_us = min(component.restoration_age_us, _get_restoration_age(tables, index))
         component.has_slack |= bus.is_slack
         component.has_source |= bus.is_source
         component.has_readings |= bus.has_readings
@@ -240,11 +258,11 @@ def resolve_islands(
     closed, possible = np.arange(count, dtype=np.int32), np.arange(count, dtype=np.int32)
     size, offset = np.ones(count, np.int32), np.zeros(count)
     for index in range(count):
-        _join_sets(possible, index, widen_integer(components[index].group))
+        join_sets(possible, index, widen_integer(components[index].group))
     for tie in range(len(tie_gaps)):
         first, second = widen_integer(tie_components[tie, 0]), widen_integer(tie_components[tie, 1])
         if may_be_closed(tie_modelled[tie]):
-            _join_sets(possible, first, second)
+            join_sets(possible, first, second)
         (first, first_rotation), (second, second_rotation) = (
             _find_rotation(closed, offset, first),
             _find_rotation(closed, offset, second),
@@ -274,17 +292,18 @@ def resolve_islands(
             total.has_source |= component.has_source
             total.has_unconfirmed_opening |= component.has_unconfirmed_opening
             total.live_age_us = min(total.live_age_us, component.live_age_us)
+            total.has_inexact_zero |= component.has_inexact_zero
 
     # Totals of each set of islands that undecided breakers may join, at its root.
-    has_dead_part = np.zeros(count, np.bool_)
+    dead_counts, restoration_ages_us = np.zeros(count, np.int64), np.full(count, NO_AGE_US, np.int64)
     may_be_live, has_slack = np.zeros(count, np.bool_), np.zeros(count, np.bool_)
     newest_us, oldest_us = np.full(count, NO_AGE_US, np.int64), np.full(count, -1, np.int64)
     reference = np.full(count, -1, np.int32)
     has_source, live_counts = np.zeros(count, np.bool_), np.zeros(count, np.int64)
     has_sensor, had_slack, rates = np.zeros(count, np.bool_), np.zeros(count, np.bool_), np.zeros((count, 3))
     for index in range(count):
-        component, total, group = components[index], totals[roots[index]], _find_root(possible, index)
-        has_dead_part[group] |= component.dead_count > 0
+        component, total, group = components[index], totals[roots[index]], find_root(possible, index)
+        dead_counts[group] += component.dead_count
         if total.dead_count > total.live_count:
             continue
         has_source[group] |= component.has_source
@@ -301,12 +320,21 @@ def resolve_islands(
             oldest_us[group] = max(oldest_us[group], component.oldest_angle_age_us)
         if reference[group] < 0 or component.reference_rank < components[reference[group]].reference_rank:
             reference[group] = index
+    for index in range(count):
+        group = find_root(possible, index)
+        if totals[roots[index]].live_count <= dead_counts[group]:  # A larger live island has restorations of its own.
+            restoration_ages_us[group] = min(restoration_ages_us[group], components[index].restoration_age_us)
 
     correction = np.zeros(count)
     for index in range(count):
-        island, total, group = islands[index], totals[roots[index]], _find_root(possible, index)
+        island, total, group = islands[index], totals[roots[index]], find_root(possible, index)
         if total.dead_count > total.live_count:
-            island.energization = DISPUTED if total.live_count > 0 else DEAD
+            # Many gateways can fail to exact zeros together, so those outvote no more than one bus.
+            is_outvoted = total.dead_count >= MIN_OUTVOTING_RATIO * total.live_count
+            is_outvoted &= total.has_inexact_zero or total.live_count <= 1
+            island.energization = DEAD if is_outvoted else DISPUTED
+            island.restoration_age_us = restoration_ages_us[group]
+            island.has_live_outlier = is_outvoted and (total.live_count > 0 or island.restoration_age_us < NO_AGE_US)
         else:
             island.energization = (LIVE if total.live_count > 0 else UNDETERMINED) if may_be_live[group] else DEAD
         is_unproven = not may_be_live[group] or live_counts[group] < MIN_SOURCELESS_BUS_COUNT
@@ -316,7 +344,7 @@ def resolve_islands(
         is_cut_off = not has_source[group] or (total.has_unconfirmed_opening and not total.has_source)
         if (
             island.energization == LIVE
-            and (has_dead_part[group] or is_cut_off)
+            and (dead_counts[group] > 0 or is_cut_off)
             and total.live_age_us > MAX_CONFIRMATION_DELAY_US
         ):
             island.energization = DISPUTED

@@ -90,6 +90,7 @@ BUS_DTYPE = np.dtype(
         ("is_source", "?"),
         ("reading", "u1"),  # The energization that the bus's own readings indicate.
         ("dead_sensor_count", "u1"),
+        ("has_witnessed_outage", "?"),  # Two gateways' voltage readings show its part of the area de-energized.
         ("was_dead", "?"),  # By `reading`, when it was last outside a pocket.
         ("has_readings", "?"),
         ("energization", "u1"),
@@ -372,6 +373,9 @@ COMPONENT_DTYPE = np.dtype(
         ("has_source", "?"),
         ("has_readings", "?"),
         ("has_unconfirmed_opening", "?"),
+        # The last two are padding in 0.5.0, whose zeros make no bus dead.
+        ("has_inexact_zero", "?"),  # A dead voltage reading that a failed input card cannot produce.
+        ("restoration_age_us", "<i4"),  # Of the latest recent step of a voltage from dead to live, or NO_AGE_US.
     ],
     align=True,
 )
@@ -382,6 +386,8 @@ ISLAND_DTYPE = np.dtype(
         ("rotation", "f8"),  # Aligns the component's angles with its island's.
         ("rate", "f4"),  # At which its angles rotate, per second.
         ("sourceless_age_us", "i4"),  # Of a live reading, if no source can supply the island; otherwise NO_AGE_US.
+        ("restoration_age_us", "i4"),  # The least of the components that may be joined to it.
+        ("has_live_outlier", "?"),  # It is DEAD, but may be joined to a bus that reads live.
         ("has_slack", "?"),
         ("energization", "u1"),
         ("is_solved", "?"),

@@ -10,7 +10,7 @@ from gridtwin.estimation.explanations.running import Budget, Urgency
 from gridtwin.estimation.explanations.screening import Screening
 from gridtwin.estimation.measurements import bursts, expiry, facts, failures, readings, steps
 from gridtwin.estimation.measurements.settings import ReportedSettings
-from gridtwin.estimation.network import breakers, cuts, islands, operations, physics, reports
+from gridtwin.estimation.network import breakers, cuts, dead_islands, islands, operations, physics, reports
 from gridtwin.estimation.network.layout import Tables
 from gridtwin.estimation.parameters import (
     EVENT_SPREAD_US,
@@ -102,6 +102,7 @@ def _load_tables(
     if area.inputs.is_live:
         expiry.expire_silent_gateways(tables, ages_us)
     operations.restore_change_ages(history, as_of_us)
+    dead_islands.mark_witnessed_outages(tables)
     reports.void_doubted_reports(tables, history.reported, as_of_us, is_cold)
     cuts.void_possible_cuts(tables, tie_table, is_cold)
     steps.discount_hidden_steps(tables, tie_table, area.inputs.elapsed_us)

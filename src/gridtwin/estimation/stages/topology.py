@@ -3,7 +3,7 @@
 from gridtwin.arrays import FloatArray, RecordArray
 from gridtwin.estimation.compilation import compile_stage
 from gridtwin.estimation.measurements import steps
-from gridtwin.estimation.network import breakers, corrections, islands, ties
+from gridtwin.estimation.network import breakers, corrections, dead_islands, islands, ties
 from gridtwin.estimation.publication import relaxation
 from gridtwin.estimation.stages.context import AreaContext
 
@@ -23,10 +23,12 @@ def apply_topology(
     tie_table: RecordArray,
     slots: ties.SlotDecisions,
     base: FloatArray,
+    paths: RecordArray,
 ) -> tuple[bool, bool, bool]:
     """Return whether a tie's position calls for a search, whether a neighbour does, and whether a tie is corrected."""
     tables = area.tables
     is_undecided, is_woken = ties.apply_islands(tables, island_table[first_island:], area.components, tie_table, slots)
+    dead_islands.dispute_live_outliers(tables, island_table[first_island:], tie_table, paths)
     relaxation.restore_ties(area.relaxation, tie_table)
     steps.discount_hidden_steps(tables, tie_table, -1)
     breakers.assign_modes(tables, False)

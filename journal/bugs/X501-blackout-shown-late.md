@@ -1,0 +1,40 @@
+# X501: a large blackout raised its alarms after 10 s, and kept returning to unknown
+
+**Found by** an independent, model-run test at full size: 40% of 38,000 buses black out, and all telemetry is correct.
+
+**Symptom.** The first `loss_of_supply` alarms came after 10 s, the p99 of freshness was 2.8 s, and up to 41% of the voltages were unknown.
+
+**Causes.** A replay (`benchmarks.replay.scenario`) showed three, which fed each other.
+
+1. One bus that reads live made its whole island `DISPUTED`. The reading was noise: 6.6 sigma in a power at a bus without a voltage sensor.
+   Among 15,255 dead buses, up to 17 had such a reading at once.
+2. Between buses that are not `DEAD`, each ended flow is traced through all idle branches, in sweeps over the whole area, for each end and attempt.
+   That happened in the first attempt, which has the previous energization, and for as long as the island was disputed. It took 83% of an attempt,
+   and put 27,723 correct statuses in doubt.
+3. An area with an overdue search made a pocket of every dead bus. Those undecided the ties, which requested the neighbours' searches,
+   so about 170 of 300 areas stayed pending. By reading, only the first cause had been suspected; this one was the largest.
+
+**Fix** (`network/dead_islands.py`).
+
+- With 20 dead voltage sensors for each bus that reads live, an island is dead, and only the buses up to the next dead voltages are disputed, across ties too.
+  Exact zeros outvote only one bus, because many gateways can fail together. Dead voltages that are older than a voltage's return do not count.
+- A part of an area with dead voltages of two gateways is a *witnessed* outage. It starts no doubt about its statuses, and needs no search to stay known.
+  Exact zeros still need one search first; until then they are `reported_dead`, which raises the alarm.
+- The trace of an ended flow visits each bus once.
+
+The components' record uses five bytes that were padding, so workers of 0.5.0 can take part. They keep the old rule for their own areas, and neither solves such an island.
+
+| Replay at full size, seed 5104, first 6 s | Before | After |
+|---|---|---|
+| Dead buses shown as de-energized, worst version | 78 of 15,255 | 15,153 |
+| Unknown breakers, worst version | 37,107 | 1,490 |
+| CPU time of an attempt, all areas, beside other load (180 ms before the blackout) | 1,600 to 4,900 ms | 200 to 430 ms |
+
+**Rejected.** Disputing the area's whole component costs 130 buses for each outlier. Requiring two live readings leaves a frozen gateway, which is likely in a blackout.
+Without the ratio, two failed voltage transformers could show a small live island as dead.
+
+**Test.** `tests/estimation/test_blackouts.py`.
+
+**Open (X701).** The new test showed an older error. After a closing that no status reports, the first scanned voltage ends the outage for one version.
+Then the older scan of an adjacent bus refutes the branch between them, and that side is de-energized until its own scans. It used to be both sides.
+Treating the voltage like a reported closing would remove the old zeros, but one spike would then show a dead island as live.
