@@ -115,3 +115,8 @@ async def test_two_swapped_sensors_are_one_fault_and_discredit_no_gateway():
 async def test_sigmas_cover_a_wrong_reactance_that_only_a_discarded_current_shows():
     result = await replay_seed(1201039)
     assert result.list_failures() == [], result.examples
+
+
+async def test_two_faults_give_no_lasting_false_value():
+    result = await replay_seed(950232)
+    assert "false_value" not in result.list_failures(), result.examples

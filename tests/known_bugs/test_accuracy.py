@@ -29,7 +29,7 @@ async def test_a_frozen_gateway_beside_an_unmodelled_load_gives_no_invented_valu
 
 
 @mark_open_bug("E51: two faults at once give a value that is false for over 2 s")
-@pytest.mark.parametrize("seed", [950087, 950232, 950518, 950651, 950744, 951031])
+@pytest.mark.parametrize("seed", [950087, 950518, 950651, 950744, 951031])
 async def test_two_faults_give_no_lasting_false_value(seed):
     result = await replay_seed(seed)
     assert "false_value" not in result.list_failures(), result.examples
