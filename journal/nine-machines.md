@@ -1,0 +1,58 @@
+# The storm on nine machines: what a version waits for
+
+## The questions
+
+Each was written down before its machines were started.
+
+| Question | Why one machine cannot answer it | Smallest cluster |
+|---|---|---|
+| With TLS, p99 was 851 ms on nine machines and 295 ms on one. In which phase is the difference, and on which machine? | Loopback has no round trip, no retransmission and no machine that is slower than the others, and with TLS the simulator fills the machine | Nine 8-core servers, six 4-core machines for gateways, one of 8 cores for clients |
+
+Servers are virtual machines whose traffic passes through a tunnel on their own cores, with a round trip of 2.3 to 3.9 ms, and 10 to 14 at p99. *Steal* is the CPU that the
+hypervisor withheld, in cores. It comes and goes within seconds and decides each run's p99, so single runs show only which phase changed.
+
+## Where the time goes at 918fc7be
+
+`storm.toml` with six shards and TLS, seed 62500, 45 s: **p50 300 ms, p99 508**. The limit is about 175 ms: the 146 of [one machine](where-the-time-goes.md), plus 1.5 ms for each of 19
+hops in series (3 for the last flush, 1 for frames, 4 for the least exchange between workers, 4 for the store, 5 for the commit, 2 for delivery).
+
+In ms after the as-of time; medians over versions. The use of time is the mean of the first 90% of the workers.
+
+| Phase | Half | 90% | Last | Last, at p99 | Computing | In the kernel | Searching | Queued | Blocked on the network or others | The last one's excess |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Lag and request | 144 | 146 | 146 | 196 | | | | | | |
+| Frames and loading | 179 | 187 | 189 | 253 | 21 | 1 | 2 | 1 | 25 | blocked 6, work 3 |
+| Condensing | 198 | 201 | 203 | 266 | 7 | 1 | 1 | 0 | 10 | work 2 |
+| Merge tree | 231 | 237 | 240 | 310 | 9 | 1 | 2 | 0 | 21 | blocked 7 |
+| Labels | 259 | 263 | 265 | 335 | 16 | 1 | 0 | 0 | 10 | work 4 |
+| Store | 282 | 290 | 291 | 370 | 8 | 1 | 1 | 0 | 13 | late start 5, work 3 |
+| Commit | | | 338 | 460 | | | | | | |
+| Clients | 353 | 362 | 368 | 599 | | | | | | |
+
+| Freshness samples, ms | Total | As-of | Lag and request | Frames | Solve and labels | Store | Commit | Delivery |
+|---|---|---|---|---|---|---|---|---|
+| Median | 298 | -45 | 84 | 83 | 74 | 27 | 52 | 22 |
+| Slowest 1% | 535 | -28 | 79 | 110 | 86 | 61 | 79 | 136 |
+
+Machines were 29 to 46% busy, and a synchronous write took 2 ms (p99 7 to 15): they mostly wait for each other. The worker that labelled last in 101 of 248 versions
+was on the machine with most steal, 1.2 cores.
+
+1. **Three machines had all six writers, and the result shard too.** Placement deals replicas in rows and columns of a 3 by 3 square, and the writer is member `shard % 3`: the diagonal. Those
+   machines handled 120,000 segments a second, and the others 20,000 to 40,000. Every part and manifest queued behind that.
+2. **The slowest deliveries were lost packets.** In 7 versions up to 14 clients got theirs 170 to 300 ms after the others. Only connections between nodes had a short retransmission timeout.
+3. **Every other slow version of three runs coincided with over 1.4 cores of steal on one machine.** A writer there took 25 to 60 ms for a round instead of 9, for 7 s, and kept its gateways:
+   flushes took 300 ms to the replicas, and the watermark held every version back. A worker there raised the solve from 70 to between 100 and 130 ms.
+
+## Changes
+
+| Change | Effect by itself |
+|---|---|
+| Writers are matched to hosts, and count as load, so that the result shard and etcd go to the others | Median commit 52 and 43 ms in two runs before, 33 after; store 27 and 32, then 21; the manifest's write 16 in both, then 8 |
+
+Choosing each shard's least loaded host in turn still left two writers on one of nine hosts in three racks, so it is an assignment problem now.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| CUBIC instead of these machines' BBR, whose pacing I suspected of delaying bursts | `experiments/burst_latency`, beside the storm, medians of nine pairs: 3.4 against 3.6 ms for 2 kB, 5.7 against 7.9 for 350 kB, 14.8 against 12.9 for 1.5 MB. In a whole run the API nodes retransmitted five times as often. Not changed. |
