@@ -1,3 +1,4 @@
+import math
 from collections import Counter, defaultdict
 from itertools import combinations
 
@@ -6,6 +7,7 @@ import pytest
 from gridtwin.cluster.layout import Layout, choose_layout, choose_multi_host_layout
 from gridtwin.cluster.placement import place_nodes, read_hosts_file
 from gridtwin.errors import InvalidInputError
+from gridtwin.log.writer_order import order_writer_first
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
 from gridtwin.runtime.config_file import validate_config
 from gridtwin.runtime.spares import rank_replacements
@@ -110,3 +112,14 @@ def test_a_failed_host_takes_one_worker_and_leaves_its_shards_to_different_hosts
     assert len({node.host for node in nodes if node.role == "worker"}) == layout.worker_count
     shard_hosts = [{node.host for node in nodes if node.shard == shard} for shard in range(6)]
     assert all(len(first & second) <= 1 for first, second in combinations(shard_hosts, 2))
+
+
+@pytest.mark.parametrize(("host_count", "domain_count"), [(3, 3), (6, 3), (6, 6), (8, 8), (9, 3), (9, 9), (12, 4)])
+def test_writers_are_divided_evenly_among_the_hosts(host_count, domain_count):
+    hosts = [f"host{index}@rack{index % domain_count}" for index in range(host_count)]
+    nodes = place_nodes(Layout(shard_count=6, result_shard_count=1, metadata="etcd"), hosts)
+    shards = [[node for node in nodes if node.shard == shard] for shard in range(7)]
+    writer_counts = Counter(order_writer_first(shards[shard], shard)[0].host for shard in range(6))
+    assert max(writer_counts.values()) == math.ceil(6 / host_count)
+    if host_count == domain_count == 9:
+        assert writer_counts.keys().isdisjoint(node.host for node in shards[6])

@@ -9,9 +9,13 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import numpy as np
+from msgspec.structs import replace
+
 from gridtwin.cluster.layout import ETCD_MEMBER_COUNT, Layout
 from gridtwin.errors import InvalidInputError, UnavailableError
 from gridtwin.files import get_temporary_directory
+from gridtwin.log.writer_order import get_writer_index
 from gridtwin.model.files import decode_text, read_file
 from gridtwin.runtime.config import REPLICA_COUNT, NodeConfig, Role, normalize_domain
 from gridtwin.runtime.config_file import validate_host
@@ -32,6 +36,8 @@ _ROLE_LOAD: dict[Role, int] = {
     "metadata": 3,
     "sequencer": 2,
 }
+_WRITER_LOAD = 15
+"""In addition, for the replica that terminates a shard's gateway connections. See journal/nine-machines.md."""
 _METADATA_ROLES = ("etcd", "metadata")
 _SHARED_DISK_PENALTY = 8
 """Log writes delay etcd's fsyncs, and with them every commit."""
@@ -99,7 +105,8 @@ def place_nodes(layout: Layout, hosts: Sequence[str] = (), base_port: int | None
         port_count = PORTS_PER_NODE * sum(len(group.names) for group in groups)
         base_port = allocate_ports(port_count) if is_local else DEFAULT_BASE_PORT
     placement = _Placement(parsed_hosts, base_port)
-    members = [placement.add_group(group) for group in groups]
+    members = placement.add_reading_shards(groups[: layout.shard_count])
+    members += [placement.add_group(group) for group in groups[layout.shard_count :]]
     for group, nodes in zip(groups, members, strict=True):
         if layout.spare_count is None and group.shard is not None:
             placement.add_spares(nodes, f"spare-{group.shard}", spare_for=group.shard)
@@ -132,7 +139,7 @@ def place_added_shards(nodes: Sequence[NodeConfig], shards: Sequence[int], hosts
     if all(is_loopback(node.host) and node.port in AUTOMATIC_PORTS for node in nodes):
         placement.skip_ports(allocate_ports(2 * REPLICA_COUNT * len(shards) * PORTS_PER_NODE))
     placement.hosts = chosen
-    groups = [placement.add_group(_create_shard_group(shard)) for shard in shards]
+    groups = placement.add_reading_shards([_create_shard_group(shard) for shard in shards])
     placement.hosts = list(dict.fromkeys([*chosen, *known.values()]))
     for shard, members in zip(shards, groups, strict=True):
         placement.add_spares(members, f"spare-{shard}", spare_for=shard)
@@ -150,6 +157,17 @@ class _Placement:
         self._metadata_hosts: set[Host] = set()
         self._pair_counts: Counter[tuple[Host, Host]] = Counter()
         """How many shards two hosts share. The fewer, the more hosts divide the load of one that fails."""
+
+    def add_reading_shards(self, groups: Sequence[_Group]) -> list[list[NodeConfig]]:
+        """The writers are chosen among the shards' hosts afterwards, or shards would share more hosts."""
+        first_index, hosts = len(self.nodes), {host.name: host for host in self.hosts}
+        shards = [self.add_group(group) for group in groups]
+        for nodes, index in zip(shards, _choose_writers(shards), strict=True):
+            writer, other = nodes[index], nodes[writer_index := _get_writer_index(nodes)]
+            nodes[writer_index], nodes[index] = replace(writer, name=other.name), replace(other, name=writer.name)
+            self._load[hosts[writer.host]] += _WRITER_LOAD
+        self.nodes[first_index:] = [node for nodes in shards for node in nodes]
+        return shards
 
     def add_group(self, group: _Group) -> list[NodeConfig]:
         """Put each node on the least loaded host among the failure domains that `group` uses least."""
@@ -207,6 +225,27 @@ class _Placement:
     def skip_ports(self, next_port: int) -> None:
         """Other clusters on this machine may have the ports that follow this one's."""
         self._next_ports = dict.fromkeys(self._next_ports, next_port)
+
+
+def _get_writer_index(members: Sequence[NodeConfig]) -> int:
+    assert members[0].shard is not None
+    return get_writer_index(members[0].shard, len(members))
+
+
+def _choose_writers(shards: Sequence[Sequence[NodeConfig]]) -> list[int]:
+    """Return an index into each shard's members, such that the hosts have equal numbers of writers where possible."""
+    from scipy.optimize import linear_sum_assignment
+
+    replica_counts = Counter(node.host for nodes in shards for node in nodes)
+    slots = [(host, rank) for host, count in replica_counts.items() for rank in range(count)]
+    slot_hosts, slot_ranks = map(np.array, zip(*slots, strict=True))
+    costs, indices = np.full((len(shards), len(slots)), np.inf), np.zeros((len(shards), len(slots)), int)
+    for row, nodes in enumerate(shards):
+        for index, node in sorted(enumerate(nodes), key=lambda item: item[0] == _get_writer_index(nodes)):
+            is_own = slot_hosts == node.host
+            costs[row, is_own] = len(shards) * slot_ranks[is_own] + (index != _get_writer_index(nodes)) / 2
+            indices[row, is_own] = index
+    return list(indices[linear_sum_assignment(costs)].tolist())
 
 
 def allocate_ports(port_count: int) -> int:
