@@ -4,6 +4,8 @@ import socket
 import struct
 import sys
 
+from gridtwin.sockets import shorten_retransmission_timeout
+
 KEEPALIVE_IDLE_S = 15
 MAX_JIFFY_S = 0.01
 
@@ -15,6 +17,7 @@ def configure_socket(connection: socket.socket) -> None:
     """Keepalives hold an idle standby connection open through NAT, and end it if the other side has forgotten it."""
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    shorten_retransmission_timeout(connection)
     if hasattr(socket, "TCP_KEEPIDLE"):
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_IDLE_S)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 2)

@@ -19,6 +19,7 @@ from gridtwin.runtime.connection_limits import ConnectionLimiter
 from gridtwin.runtime.http_input import INPUT_CPU, ThrottledTransport
 from gridtwin.runtime.rate_limits import RateLimiter, TokenBucket
 from gridtwin.runtime.tasks import start_task
+from gridtwin.sockets import shorten_retransmission_timeout
 
 LISTEN_BACKLOG = 1024
 ACCEPT_INTERVAL_S = 0.002
@@ -168,6 +169,7 @@ class HttpListener:
                 except OSError:  # No descriptor is free, or the client has gone.
                     await asyncio.sleep(ACCEPT_RETRY_DELAY_S)
                     continue
+                shorten_retransmission_timeout(accepted)
                 input_bucket = self._limiter.get_bucket(host, INPUT_CPU)
                 connection = _Connection(runner.server(), input_bucket, self._remove_connection)
                 connection.handshake = loop.create_task(self._open_connection(connection, accepted, ssl_context))
