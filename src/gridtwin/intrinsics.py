@@ -38,9 +38,21 @@ def prefetch_item(typing_context: Any, array: Any, index: Any) -> Any:
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
         start = context.make_array(signature.args[0])(context, builder, arguments[0]).data
-        address, int32 = builder.gep(start, [arguments[1]]), ir.IntType(32)
+        address, int32 = builder.bitcast(builder.gep(start, [arguments[1]]), cgutils.voidptr_t), ir.IntType(32)
         function_type = ir.FunctionType(ir.VoidType(), [address.type, int32, int32, int32])
         function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
         builder.call(function, [address, int32(0), int32(3), int32(1)])  # A read of data, for every cache level.
 
     return types.void(array, types.uint64), generate_code
+
+
+@intrinsic  # type: ignore[untyped-decorator]
+def select_value(typing_context: Any, condition: Any, first: Any, second: Any) -> Any:
+    """Return `first if condition else second` without a branch, which LLVM otherwise prefers for a loaded value."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        result = builder.select(*arguments)
+        result.set_metadata("unpredictable", builder.module.add_metadata([]))
+        return result
+
+    return first(types.boolean, first, first), generate_code

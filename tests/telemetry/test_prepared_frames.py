@@ -10,7 +10,7 @@ from benchmarks.replay.fleet import GatewayFleet
 from gridtwin.protocol.overrides import Override, encode_override
 from gridtwin.simulator.scenario import load_scenario
 from gridtwin.simulator.simulation import Simulation
-from gridtwin.telemetry import voting
+from gridtwin.telemetry import fusion
 from gridtwin.telemetry.layout import TableLayout
 from gridtwin.telemetry.table import TelemetryTable
 from tests.telemetry.support import NOW_US, create_payload, create_table, encode_frames, get_sensor, view_table
@@ -44,11 +44,11 @@ def test_a_prepared_gateway_is_fused_again_only_after_a_change(monkeypatch, has_
         sensor = get_sensor("v-far")
         table.add_entry(encode_override(Override("suppression", sensor, "ada", "test", NOW_US - 1, NOW_US + 1)))
 
-    def count_skipped(*arguments, fuse_quantities=voting.fuse_quantities):
+    def count_skipped(*arguments, fuse_areas=fusion.fuse_areas):
         skipped_counts.append(arguments[-2].sum())
-        return fuse_quantities(*arguments)
+        return fuse_areas(*arguments)
 
-    monkeypatch.setattr(voting, "fuse_quantities", count_skipped)
+    monkeypatch.setattr(fusion, "fuse_areas", count_skipped)
     assert view_table(table).get_quantity("v-far")["sensor_count"] == (not has_suppression)
     assert skipped_counts == [not has_suppression]
 

@@ -22,6 +22,7 @@ from gridtwin.protocol.batch import (
     READING_SIZE,
 )
 from gridtwin.protocol.packing import create_scratch, decode_newest_readings
+from gridtwin.protocol.prefetching import get_prefetch_range, prefetch_rows
 from gridtwin.telemetry.claims import has_valid_claim
 from gridtwin.telemetry.layout import BUCKET_SHIFT
 
@@ -154,10 +155,13 @@ def _accumulate_batch(accumulator: Accumulator, payload: ByteArray, offset: int)
     status_shift = accumulator.gateway_rows[gateway, 1] - accumulator.gateway_status_start[gateway]
     status_index = accumulator.status_index[first_sensor:]
     # Within one period, only the newest reading of a run counts. An empty array selects all readings.
-    is_breaker = accumulator.is_breaker[first_sensor : len(accumulator.is_breaker) if first == last else 0]
-    count = decode_newest_readings(payload, offset, MAX_OFFSET_US, is_breaker, accumulator.scratch)
+    is_breaker = accumulator.is_breaker[first_sensor:]
     periods, rows, row_count = 0, accumulator.scratch.view(np.uint8), newest.shape[1]
     slots = newest.reshape(newest.size)[first_row:]
+    start, end = get_prefetch_range(payload, offset, accumulator.gateway_sensor_start)
+    prefetch_rows(slots, last * row_count, last * row_count + end - start)
+    selection = is_breaker[: len(is_breaker) if first == last else 0]
+    count = decode_newest_readings(payload, offset, MAX_OFFSET_US, selection, accumulator.scratch)
     for index in range(count):
         wire_index, word = load_word(rows, index * READING_SIZE) & 0xFFFF, load_word(rows, index * READING_SIZE + 2)
         time_us = base_us + (word >> 40 & MAX_OFFSET_US)
@@ -168,8 +172,8 @@ def _accumulate_batch(accumulator: Accumulator, payload: ByteArray, offset: int)
         slots[row] = max(stored, reading)
         if 0 < stored ^ reading < 1 << 40:
             slots[row] = _merge_readings(stored, reading, accumulator.high_values[period], first_row + wire_index)
-        status = status_index[np.uint64(wire_index)]
-        if status >= 0 and payload_bits in (_OPEN_BITS, _CLOSED_BITS):
+        if payload_bits in (_OPEN_BITS, _CLOSED_BITS) and is_breaker[np.uint64(wire_index)]:
+            status = status_index[np.uint64(wire_index)]
             times = reports[period, status + status_shift, int(payload_bits == _CLOSED_BITS)]
             times[0] = min(times[0], time) if times[0] else time
             times[1] = max(times[1], time)

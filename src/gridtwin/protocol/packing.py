@@ -7,7 +7,7 @@ it alone. It holds the same valid readings in another order. `packing_v4` descri
 import numpy as np
 
 from gridtwin.arrays import BoolArray, ByteArray, IndexArray, RecordArray
-from gridtwin.jit import compile_kernel, compile_leaf_kernel
+from gridtwin.jit import compile_inline_kernel, compile_kernel, compile_leaf_kernel
 from gridtwin.protocol import packing_v2, packing_v3, packing_v4
 from gridtwin.protocol.batch import (
     BATCH_MESSAGE_TYPE,
@@ -111,6 +111,15 @@ def decode_newest_readings(
         return packing_v2.decode_body(batch, until_us, is_breaker, scratch.view(WORD_READING_DTYPE))
     _copy_bytes(batch[HEADER_SIZE : HEADER_SIZE + header["reading_count"] * READING_SIZE], scratch.view(np.uint8))
     return int(header["reading_count"])
+
+
+@compile_inline_kernel
+def decode_last_readings(payload: ByteArray, offset: int, is_breaker: BoolArray, scratch: RecordArray) -> int:
+    """Like `decode_newest_readings` for all of the batch, but it can omit the replaced readings of breakers too."""
+    header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
+    if header["format_version"] == packing_v4.FORMAT_VERSION:
+        return packing_v4.decode_heads(payload[offset : offset + header["size"]], scratch.view(np.uint8))
+    return decode_newest_readings(payload, offset, MAX_OFFSET_US, is_breaker, scratch)
 
 
 @compile_leaf_kernel

@@ -26,6 +26,7 @@ from gridtwin.intrinsics import load_word, store_word
 from gridtwin.jit import compile_inline_kernel, compile_leaf_kernel
 from gridtwin.protocol.batch import HEADER_SIZE, MAX_OFFSET_US, MAX_READING_COUNT, READING_SIZE, WORD_READING_DTYPE
 from gridtwin.protocol.bit_fields import add_signed_field, get_width, read_field, to_int64, write_field
+from gridtwin.protocol.prefetching import prefetch_rows
 
 FORMAT_VERSION = 4
 
@@ -39,6 +40,7 @@ _SHAPE_CODE_WIDTH = 12
 _MAX_MULTIPLE_WIDTH = 3
 _MIN_MULTIPLE_COUNT = 4
 _FLAG_WORD_WIDTH = 56
+_PREFETCHED_SENSOR_COUNT = 320
 
 _VALUE_CODES = np.searchsorted(_VALUE_WIDTHS, np.arange(33))
 """By the width that a difference needs."""
@@ -53,10 +55,11 @@ _CODES = np.array(
         np.repeat(_GAP_BASES, 8),
         (1 << _code_value_widths) - 1,
         1 << _code_value_widths >> 1,
+        *np.zeros((2, 32), np.int64),
     ]
-)
-"""A column for each code of a head. The lookups take half of the instructions that computing them would."""
-_WIDTH, _GAP_WIDTH, _GAP_MASK, _GAP_BASE, _VALUE_MASK, _VALUE_BIAS = range(len(_CODES))
+).T.copy()
+"""A cache line for each code of a head. The lookups take half of the instructions that computing them would."""
+_WIDTH, _GAP_WIDTH, _GAP_MASK, _GAP_BASE, _VALUE_MASK, _VALUE_BIAS = range(6)
 
 
 class Workspace(NamedTuple):
@@ -228,8 +231,8 @@ def _write_heads(
         gap, difference = wire_index - previous_index & 0xFFFF, _subtract_values(head, previous)
         value_code = _VALUE_CODES[np.uint64(get_width(_encode_zigzag(difference)))]
         code = np.uint64(_GAP_CODES[np.uint64(min(gap, 32))] + value_code)
-        field = (difference + _CODES[_VALUE_BIAS, code]) << _CODES[_GAP_WIDTH, code] | gap - _CODES[_GAP_BASE, code]
-        differences[run] = field << 8 | _CODES[_WIDTH, code]
+        field = (difference + _CODES[code, _VALUE_BIAS]) << _CODES[code, _GAP_WIDTH] | gap - _CODES[code, _GAP_BASE]
+        differences[run] = field << 8 | _CODES[code, _WIDTH]
         stamp = _get_time_us(head) << quality_width | head >> 32 & 0xFF
         at = write_field(output, at[0], at[1], stamp << _CODE_WIDTH | to_int64(code), width)
         previous_index, previous = wire_index, head
@@ -301,9 +304,9 @@ def _read_heads(
     for run in range(run_count):
         field, head_position = read_field(batch, head_position, width), head_position + width
         code, word = np.uint64(field & 31), load_word(batch, position >> 3) >> (position & 7)
-        position += _CODES[_WIDTH, code]
-        wire_index += _CODES[_GAP_BASE, code] + (word & _CODES[_GAP_MASK, code])
-        value += (word >> _CODES[_GAP_WIDTH, code] & _CODES[_VALUE_MASK, code]) - _CODES[_VALUE_BIAS, code]
+        position += _CODES[code, _WIDTH]
+        wire_index += _CODES[code, _GAP_BASE] + (word & _CODES[code, _GAP_MASK])
+        value += (word >> _CODES[code, _GAP_WIDTH] & _CODES[code, _VALUE_MASK]) - _CODES[code, _VALUE_BIAS]
         stamp = field >> _CODE_WIDTH
         stamp = stamp >> quality_width << 8 | stamp & (1 << quality_width) - 1
         _store_reading(output, run, wire_index, stamp << 32 | value & 0xFFFFFFFF)
@@ -332,18 +335,33 @@ def _read_older_readings(
 
 
 @compile_leaf_kernel
-def decode_body(batch: ByteArray, until_us: int, is_breaker: BoolArray, output: ByteArray) -> int:
+def decode_heads(batch: ByteArray, output: ByteArray) -> int:
     trailer = load_word(batch, len(batch) - _TRAILER_SIZE)
-    run_count, long_count = trailer & 0x1FFFF, trailer >> 17 & 0x1FFFF
-    time_width, quality_width = trailer >> 34 & 31, trailer >> 39 & 15
-    head_width, shape_width = _CODE_WIDTH + quality_width + time_width, _SHAPE_CODE_WIDTH + (trailer >> 43 & 31)
+    run_count, long_count, quality_width = trailer & 0x1FFFF, trailer >> 17 & 0x1FFFF, trailer >> 39 & 15
+    head_width, shape_width = (
+        _CODE_WIDTH + quality_width + (trailer >> 34 & 31),
+        _SHAPE_CODE_WIDTH + (trailer >> 43 & 31),
+    )
     head_position = 8 * (HEADER_SIZE + (run_count + 7 >> 3))
-    shape_position = head_position + run_count * head_width
-    position = shape_position + long_count * shape_width
+    position = head_position + run_count * head_width + long_count * shape_width
     if quality_width:
         _read_heads(batch, run_count, head_position, position, head_width, quality_width, output)
     else:  # With a constant, the usual case compiles to fewer instructions.
         _read_heads(batch, run_count, head_position, position, head_width, 0, output)
+    return int(run_count)
+
+
+@compile_leaf_kernel
+def decode_body(batch: ByteArray, until_us: int, is_breaker: BoolArray, output: ByteArray) -> int:
+    prefetch_rows(is_breaker, 0, min(len(is_breaker), _PREFETCHED_SENSOR_COUNT))
+    run_count, trailer = decode_heads(batch, output), load_word(batch, len(batch) - _TRAILER_SIZE)
+    long_count, time_width, shape_width = (
+        trailer >> 17 & 0x1FFFF,
+        trailer >> 34 & 31,
+        _SHAPE_CODE_WIDTH + (trailer >> 43 & 31),
+    )
+    head_width = _CODE_WIDTH + (trailer >> 39 & 15) + time_width
+    shape_position = 8 * (HEADER_SIZE + (run_count + 7 >> 3)) + run_count * head_width
     position, row_count = 8 * (load_word(batch, len(batch) - 8) >> 40 & 0xFFFFFF), run_count
     first_run, flags = -_FLAG_WORD_WIDTH, 0
     for _ in range(long_count):

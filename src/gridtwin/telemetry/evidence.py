@@ -1,37 +1,21 @@
 """Derives each breaker's evidence from its sensors' reports and from the intervals that their gateways reported."""
 
+import numpy as np
+
 from gridtwin.arrays import BoolArray, IndexArray, Int64Array, RecordArray
+from gridtwin.intrinsics import prefetch_item
 from gridtwin.jit import compile_leaf_kernel
 from gridtwin.model.frame import NO_AGE_US, Evidence
 from gridtwin.model.sensors import MAX_READING_AGE_US, Position
-from gridtwin.telemetry.layout import BUCKET_COUNT, BUCKET_SHIFT, CONFLICT_BIT, TableArrays
+from gridtwin.telemetry.buckets import find_changes
+from gridtwin.telemetry.layout import CONFLICT_BIT, TableArrays
 
 CHATTER_CHANGE_COUNT = 6
 """This many changes within MAX_READING_AGE_US are chatter. A trip with two failed recloses has five."""
 
+_PREFETCH_COUNT = 12
 _OPEN = int(Position.OPEN)
 _CLOSED = int(Position.CLOSED)
-
-
-@compile_leaf_kernel
-def _find_changes(buckets: RecordArray, row: int, min_time_us: int) -> tuple[int, int]:
-    """Return the count of changes since `min_time_us`, and the time of the last of them or 0."""
-    change_count = change_time_us = previous_position = 0
-    for index in range(BUCKET_COUNT - 1, -1, -1):
-        bucket = buckets[row, index]
-        # The keys order the first and last report of each position by time; absent reports come first.
-        a, b = bucket["first_open"] * 4 + _OPEN, bucket["first_closed"] * 4 + _CLOSED
-        c, d = bucket["last_open"] * 4 + _OPEN, bucket["last_closed"] * 4 + _CLOSED
-        second, third = max(a, b), min(c, d)
-        for key in (min(a, b), min(second, third), max(second, third), max(c, d)):
-            if key >> 2 == 0 or key & 3 == previous_position:
-                continue
-            time_us = ((bucket["number"] - 1) << BUCKET_SHIFT) + (key >> 2) - 1
-            if previous_position and time_us >= min_time_us:
-                change_count += 1
-                change_time_us = time_us
-            previous_position = key & 3
-    return change_count, change_time_us
 
 
 @compile_leaf_kernel
@@ -60,6 +44,11 @@ def collect_evidence(
             # Of the fresh sensors that say open or closed: the last confirmation and the first report of a change.
             open_us = closed_us = opened_us = reclosed_us = 0
             for member_index in range(member_start[breaker], member_start[breaker + 1]):
+                later = np.uint64(members[min(member_index + _PREFETCH_COUNT, len(members) - 1)]["sensor_index"])
+                prefetch_item(slots, later)
+                prefetch_item(status_index, later)
+                prefetch_item(is_on_change, later)
+                prefetch_item(is_excluded, later)
                 sensor = members[member_index]["sensor_index"]
                 stamp = slots[sensor]["stamp"]
                 if stamp == 0:
@@ -74,7 +63,9 @@ def collect_evidence(
                         confirmed_us = max(time_us, reported_until_us[gateway])
                 change_count = change_us = 0
                 if seen_positions[status_index[sensor]] == _OPEN | _CLOSED:
-                    change_count, change_us = _find_changes(buckets, status_index[sensor], min_time_us)
+                    change_count, change_us = find_changes(
+                        buckets, table.earlier_reports, status_index[sensor], min_time_us
+                    )
 
                 if has_gap:
                     evidence = Evidence.SEQUENCE_GAP

@@ -29,6 +29,10 @@ class FrameQueue:
         self._timer: asyncio.TimerHandle | None = None
         self._is_check_scheduled = False
 
+    @property
+    def has_waiters(self) -> bool:
+        return bool(self._waiters)
+
     async def wait_for_turn(self, as_of_us: int, max_wait_s: float, rank: float) -> None:
         """Return once the watermark has reached `as_of_us`, or after `max_wait_s`. The lowest `rank` goes first."""
         loop = asyncio.get_running_loop()

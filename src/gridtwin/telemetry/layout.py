@@ -26,6 +26,7 @@ CONFLICT_BIT = int(Quality.FUTURE)
 
 BUCKET_SHIFT = 19
 BUCKET_COUNT = 12
+"""They span over MAX_READING_AGE_US, so of earlier reports only the last position affects a frame."""
 BUCKET_DTYPE = np.dtype(
     [("number", "<i8"), ("first_open", "<i4"), ("last_open", "<i4"), ("first_closed", "<i4"), ("last_closed", "<i4")]
 )
@@ -34,13 +35,16 @@ plus an offset in microseconds, or 0. Minima and maxima do not depend on arrival
 
 INTERVAL_COUNT = 32
 
-DUE_DTYPE = np.dtype([("stamp", "<i8"), ("sensor_index", "<u4"), ("value", "<f4")])
-DUE_READING_COUNT = 1024
-"""Readings are collected until there are this many, and then stored in their slots."""
-
-MEMBER_DTYPE = np.dtype([("sensor_index", "<u4"), ("weight", "<f4"), ("scale", "<f4")])
+MEMBER_DTYPE = np.dtype(
+    [("sensor_index", "<u4"), ("weight", "<f4"), ("scale", "<f4"), ("max_age_ms", "<u2"), ("flags", "u1")], align=True
+)
 """`scale` converts a reading to its quantity's unit, in which `weight` is 1 / (sigma^2 + deadband^2 / 3): an
-unreported change is uniform within the deadband."""
+unreported change is uniform within the deadband. The last two fields repeat those of TIMING_DTYPE."""
+
+QUANTITY_RUN_DTYPE = np.dtype([("gateway", "<u4"), ("start", "<u4"), ("end", "<u4")])
+"""The quantities of one area and one `quantity_gateway`, as a range of `ordered_quantities`."""
+ORDERED_QUANTITY_DTYPE = np.dtype([("quantity", "<u4"), ("start", "<u4"), ("end", "<u4")])
+"""A quantity and the range of its members."""
 
 TIMING_DTYPE = np.dtype([("max_age_ms", "<u2"), ("flags", "u1")], align=True)
 """A sensor's limit of age, and its QuantityFlag.ON_CHANGE or SCANNED."""
@@ -58,7 +62,9 @@ class TableArrays(NamedTuple):
     marks: Int64Array
     """From `create_marks`."""
     buckets: RecordArray
-    """Shape (breaker_sensor_count, BUCKET_COUNT): the newest buckets that have a report, newest first."""
+    """Shape (BUCKET_COUNT, breaker_sensor_count): a ring, by `number` modulo BUCKET_COUNT."""
+    earlier_reports: Int64Array
+    """For each breaker sensor, event_time_us << 2 | position of its newest report that is not in the ring, or 0."""
     seen_positions: ByteArray
     """For each breaker sensor, the bitwise OR of the positions in its buckets, now or earlier."""
     status_index: IndexArray
@@ -68,17 +74,17 @@ class TableArrays(NamedTuple):
     """Whether a sensor's reading can count for longer than MAX_READING_AGE_US."""
     gateway_sensor_start: IndexArray
     selected_rows: RecordArray
-    """Scratch space for the row numbers in `due_readings`."""
+    """Scratch space for row numbers in `batch_readings`."""
     batch_readings: RecordArray
     """Scratch space for the readings of one batch."""
-    due_readings: RecordArray
 
 
 @dataclass(frozen=True)
 class Groups:
-    """The sensors of group g are `members[start[g]:start[g + 1]]`, in MEMBER_DTYPE."""
+    """The sensors of group g are `members[start[g]:end[g]]`, in MEMBER_DTYPE."""
 
     start: IndexArray
+    end: IndexArray
     members: RecordArray
 
 
@@ -118,8 +124,8 @@ class TableLayout:
         self.sensor_start = self.gateway_sensor_start[self.gateway_start]
         self.gateway_area = get_gateway_areas(system)
         scales = compute_unit_scales(system.grid, sensors) if len(rows) else np.zeros(0)
-        self.quantity_groups = groups = _group_sensors(system, analog_rows, scales, len(system.quantities))
-        self.breaker_groups = _group_sensors(system, breaker_rows, scales, len(system.breakers))
+        groups = _group_sensors(system, analog_rows, scales, self.timing, len(system.quantities))
+        self.breaker_groups = _group_sensors(system, breaker_rows, scales, self.timing, len(system.breakers))
         self.quantity_gateway: IndexArray = np.zeros(len(system.quantities), np.int32)
         """The gateway of each quantity's first sensor."""
         quantities = np.flatnonzero(np.diff(groups.start))
@@ -134,7 +140,30 @@ class TableLayout:
         """Whether a gateway's quantities depend on no other gateway's readings."""
         self.is_gateway_separable[pairs[:, pairs[0] != pairs[1]]] = False
         self.is_gateway_separable[:1] = False  # It is also the `quantity_gateway` of quantities without sensors.
-        self.max_group_size = int(np.diff(self.quantity_groups.start).max(initial=1))
+        self.max_group_size = int(np.diff(groups.start).max(initial=1))
+        self._order_quantities(groups, range(len(self.sensor_start) - 1) if areas is None else sorted(areas))
+
+    def _order_quantities(self, groups: Groups, areas: Sequence[int]) -> None:
+        """Store each gateway's quantities and their members contiguously, because gateways are fused one by one."""
+        quantities = list_area_rows(self.quantity_start, areas)
+        quantity_area = np.searchsorted(self.quantity_start, quantities, "right") - 1
+        keys = quantity_area * max(len(self.gateway_area), 1) + self.quantity_gateway[quantities]
+        order = np.argsort(keys, kind="stable")
+        quantities, keys = quantities[order], keys[order]
+        counts = np.diff(groups.start)[quantities]
+        self.ordered_quantities = ordered = np.zeros(len(quantities), ORDERED_QUANTITY_DTYPE)
+        ordered["quantity"], ordered["end"] = quantities, np.cumsum(counts)
+        ordered["start"] = ordered["end"] - counts
+        start, end = np.zeros((2, len(groups.end)), np.int32)
+        start[quantities], end[quantities] = ordered["start"], ordered["end"]
+        source_rows = np.repeat((groups.start[:-1] - start)[quantities], counts) + np.arange(counts.sum())
+        self.quantity_groups = Groups(start, end, groups.members.take(source_rows))
+        run_starts = np.flatnonzero(np.diff(keys, prepend=-1))
+        self.quantity_runs = runs = np.zeros(len(run_starts), QUANTITY_RUN_DTYPE)
+        runs["gateway"], runs["start"] = self.quantity_gateway[quantities[run_starts]], run_starts
+        runs["end"] = np.append(run_starts, len(keys))[1:]
+        run_areas = quantity_area[order[run_starts]]
+        self.area_run_start = np.searchsorted(run_areas, np.arange(len(self.quantity_start))).astype(np.int32)
 
     def get_lookback_us(self, sensors: NDArray[Any] | slice) -> Int64Array:
         """Return, for each of `sensors`, the age of the oldest reading that a frame needs."""
@@ -149,15 +178,15 @@ class TableLayout:
         return TableArrays(
             np.zeros(sensor_count, SLOT_DTYPE),
             create_marks(sensor_count),
-            np.zeros((breaker_sensor_count, BUCKET_COUNT), BUCKET_DTYPE),
+            np.zeros((BUCKET_COUNT, breaker_sensor_count), BUCKET_DTYPE),
+            np.zeros(breaker_sensor_count, np.int64),
             np.zeros(breaker_sensor_count, np.uint8),
             self.status_index,
             self.is_breaker,
             self.is_long_lived,
             self.gateway_sensor_start,
-            np.zeros(DUE_READING_COUNT + MAX_READING_COUNT, np.uint32),
+            np.zeros(MAX_READING_COUNT + 1, np.uint32),
             create_scratch(),
-            np.zeros(DUE_READING_COUNT + MAX_READING_COUNT, DUE_DTYPE),
         )
 
 
@@ -170,15 +199,19 @@ def _create_timing(sensors: Sensors, rows: IndexArray) -> RecordArray:
     return timing
 
 
-def _group_sensors(system: System, sensor_index: IndexArray, scales: FloatArray, group_count: int) -> Groups:
+def _group_sensors(
+    system: System, sensor_index: IndexArray, scales: FloatArray, timing: RecordArray, group_count: int
+) -> Groups:
     group_index = system.sensor_target_index[sensor_index]
-    members = np.empty(len(sensor_index), MEMBER_DTYPE)
+    members = np.zeros(len(sensor_index), MEMBER_DTYPE)
     members["sensor_index"] = sensor_index[np.argsort(group_index, kind="stable")]
     sigma, deadband = (column[members["sensor_index"]] for column in (system.sensors.sigma, system.sensors.deadband))
     members["scale"] = scales[members["sensor_index"]]
     members["weight"] = (
         np.clip(members["scale"] * np.hypot(sigma, np.nan_to_num(deadband) / np.sqrt(3)), 1e-18, 1e18) ** -2.0
     )
+    for name in ("max_age_ms", "flags"):
+        members[name] = timing[name][members["sensor_index"]]
     start = np.zeros(group_count + 1, np.int32)
     np.cumsum(np.bincount(group_index, minlength=group_count), out=start[1:])
-    return Groups(start, members)
+    return Groups(start, start[1:], members)

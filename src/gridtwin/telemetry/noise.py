@@ -42,7 +42,7 @@ def _is_noisy(square_sum: float, count: float) -> bool:
     return bool(count >= MIN_SAMPLE_COUNT and square_sum > count + 8.0 * (2.0 * count) ** 0.5 + 15.0)
 
 
-@compile_leaf_kernel
+@compile_inline_kernel
 def _add_residuals(arrays: VotingArrays, count: int, mean: float) -> None:
     """Add each candidate's squared normalized residual to the scatter of its gateway and period."""
     candidates = arrays.candidates
@@ -61,7 +61,7 @@ def _add_residuals(arrays: VotingArrays, count: int, mean: float) -> None:
         scatter["count"] += 1.0
 
 
-@compile_leaf_kernel
+@compile_inline_kernel
 def _add_factor_estimates(arrays: VotingArrays, count: int) -> bool:
     """Add (r^2 - v) / sigma^2 for each candidate, where r is its distance from the mean of the others, of variance v.
 

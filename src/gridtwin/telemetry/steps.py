@@ -11,9 +11,10 @@ import numpy as np
 from gridtwin.arrays import BoolArray, ByteArray, FloatArray, IndexArray, Int64Array, RecordArray
 from gridtwin.jit import compile_leaf_kernel
 from gridtwin.model.sensors import MAX_READING_AGE_US
-from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE, MAX_EVENT_TIME_US, MAX_OFFSET_US, MAX_READING_COUNT
+from gridtwin.protocol.batch import HEADER_DTYPE, HEADER_SIZE, MAX_EVENT_TIME_US, MAX_READING_COUNT
 from gridtwin.protocol.overrides import is_override
-from gridtwin.protocol.packing import create_scratch, decode_newest_readings, decode_readings
+from gridtwin.protocol.packing import create_scratch, decode_last_readings, decode_readings
+from gridtwin.protocol.prefetching import get_prefetch_range, prefetch_rows
 from gridtwin.telemetry.claims import has_valid_claim
 from gridtwin.telemetry.layout import TableLayout
 
@@ -50,6 +51,7 @@ class _Arrays(NamedTuple):
     is_on_change: BoolArray
     sensor_quantity: IndexArray
     member_start: IndexArray
+    member_end: IndexArray
     members: RecordArray
     readings: RecordArray
     jumps: RecordArray
@@ -65,7 +67,7 @@ def _is_confirmed(arrays: _Arrays, sensor: int, is_gateway_quiet: bool) -> bool:
     pair often agrees by chance, so a gateway that is not quiet needs three sensors.
     """
     quantity, own = arrays.sensor_quantity[sensor], arrays.newest[sensor]
-    members = arrays.members[arrays.member_start[quantity] : arrays.member_start[quantity + 1]]
+    members = arrays.members[arrays.member_start[quantity] : arrays.member_end[quantity]]
     scale, previous_value = 1.0, arrays.last_jumps[sensor]["previous_value"]
     for member in members:
         scale = member["scale"] if member["sensor_index"] == sensor else scale
@@ -145,6 +147,8 @@ def _detect_steps(arrays: _Arrays, slots: RecordArray, payload: ByteArray, min_t
     while offset < len(payload):
         header = payload[offset : offset + HEADER_SIZE].view(HEADER_DTYPE)[0]
         gateway, base_us = header["gateway_index"], header["base_time_us"]
+        start, end = get_prefetch_range(payload, offset + header["size"], arrays.gateway_sensor_start)
+        prefetch_rows(arrays.newest, start, end)
         report = arrays.reports[gateway]
         if header["reported_until_us"] > report["until_us"] and has_valid_claim(header):
             if 0 < report["until_us"] < header["reported_until_us"] - MAX_READING_AGE_US:
@@ -153,7 +157,7 @@ def _detect_steps(arrays: _Arrays, slots: RecordArray, payload: ByteArray, min_t
         if header["newest_offset_us"] >= 0 and base_us + header["newest_offset_us"] >= min_time_us:
             first_sensor, jump_count, scatter_count = arrays.gateway_sensor_start[gateway], 0, 0
             sensors, is_breaker = arrays.newest[first_sensor:], arrays.is_breaker[first_sensor:]
-            for index in range(np.uint64(decode_newest_readings(payload, offset, MAX_OFFSET_US, is_breaker, readings))):
+            for index in range(np.uint64(decode_last_readings(payload, offset, is_breaker, readings))):
                 reading = readings[index]
                 newest, time_us = sensors[reading["wire_index"]], base_us + (reading["stamp"] >> 8)
                 if (time_us > newest["time_us"]) & (reading["stamp"] & 0xFF == 0):
@@ -196,6 +200,7 @@ class StepDetector:
             layout.is_on_change,
             layout.sensor_target_index,
             groups.start,
+            groups.end,
             groups.members,
             create_scratch(),
             np.zeros(MAX_READING_COUNT, _JUMP_DTYPE),

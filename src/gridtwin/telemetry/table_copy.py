@@ -51,7 +51,8 @@ async def copy_table(
         breakers = rows[layout.is_breaker[rows]]
         breakers = breakers[old.seen_positions[old.status_index[source_rows[breakers]]] != 0]
         status, old_status = layout.status_index[breakers], old.status_index[source_rows[breakers]]
-        table.arrays.buckets[status] = old.buckets[old_status]
+        table.arrays.buckets[:, status] = old.buckets[:, old_status]
+        table.arrays.earlier_reports[status] = old.earlier_reports[old_status]
         table.arrays.seen_positions[status] = old.seen_positions[old_status]
         gateways = np.arange(*layout.gateway_start[area : area + 2])
         gateways = gateways[layout.catalog.gateway_key[gateways] < len(old_catalog.gateways)]

@@ -4,7 +4,7 @@ Reading i has the weight w_i = a_i / (f_i * sigma_i^2). The age factor a_i falls
 newest fused reading. The noise factor f_i is 1 unless its gateway's redundant sensors scatter significantly more than
 their sigmas state, at that event time. The fused value is sum(w_i * z_i) / sum(w_i), with the variance 1 / sum(w_i).
 
-The kernels run in the order `exclude_unusable_readings`, `fuse_quantities`, `noise.estimate_noise`, `vote_quantities`.
+For each area, `fusion` calls `exclude_unusable_readings`, `fuse_quantities`, `noise.estimate_noise`, `vote_quantities`.
 """
 
 from typing import Any, NamedTuple
@@ -38,9 +38,9 @@ CANDIDATE_DTYPE = np.dtype(
         ("time_us", "<i8"),
         ("value", "<f8"),
         ("variance", "<f8"),
-        ("sensor_index", "<i4"),
+        ("sensor_index", "<u4"),
         ("cluster", "<i2"),
-        ("period", "<i2"),
+        ("period", "<u2"),
     ]
 )
 SCATTER_DTYPE = np.dtype([("square_sum", "<f4"), ("count", "<f4")])
@@ -62,7 +62,8 @@ class VotingArrays(NamedTuple):
     reported_until_us: Int64Array
     """For each gateway, the newest interval without a gap, as seen from the as-of time."""
     is_excluded: BoolArray
-    member_start: RecordArray
+    member_start: IndexArray
+    member_end: IndexArray
     members: RecordArray
     is_angle: BoolArray
     quantity_gateway: IndexArray
@@ -87,7 +88,8 @@ def create_voting_arrays(
         reported_from_us,
         reported_until_us,
         np.zeros(len(slots), np.bool_),
-        groups.start.astype(np.uint32),
+        groups.start,
+        groups.end,
         groups.members,
         layout.is_angle,
         layout.quantity_gateway,
@@ -111,9 +113,9 @@ def _get_confirmed_time_us(
 
 
 @compile_inline_kernel
-def _get_evidence_age_us(arrays: VotingArrays, sensor: int, as_of_us: int) -> int:
+def _get_evidence_age_us(arrays: VotingArrays, sensor: int, timing: Any, as_of_us: int) -> int:
     """Return the age of the sensor's newest reading under the label rules, or -1 if it has none or it has expired."""
-    time_us, timing = arrays.slots[sensor]["stamp"] >> 8, arrays.timing[sensor]
+    time_us = arrays.slots[sensor]["stamp"] >> 8
     if timing["flags"] & _ON_CHANGE_FLAG:
         gateway = arrays.sensor_gateway[sensor]
         time_us = _get_confirmed_time_us(time_us, gateway, arrays.reported_from_us, arrays.reported_until_us)
@@ -138,61 +140,63 @@ def _exclude_reading(
     return excluded_count + 1
 
 
-@compile_leaf_kernel
+@compile_inline_kernel
 def exclude_unusable_readings(
     arrays: VotingArrays,
     marks: Int64Array,
-    area_has_future: BoolArray,
+    has_future: bool,
     suppressed_sensors: IndexArray,
-    sensor_start: IndexArray,
-    areas: IndexArray,
+    sensors: tuple[int, int],
     as_of_us: int,
     excluded: RecordArray,
+    excluded_count: int,
 ) -> int:
-    """List the unexpired readings that are unusable by themselves, set `is_excluded`, and return their count."""
-    slots, is_excluded, excluded_count = arrays.slots, arrays.is_excluded, 0
+    """List the unexpired readings in the range `sensors` that are unusable by themselves, and set `is_excluded`.
+
+    `suppressed_sensors` ascend from that range on. Returns the new count of `excluded`.
+    """
+    slots, is_excluded = arrays.slots, arrays.is_excluded
     min_stamp = max(as_of_us - MAX_READING_AGE_US, 1) << 8
-    for area in areas:
-        # Unsigned indices need no test for a negative value, which would take most of these loops' time.
-        start, end = np.uint64(sensor_start[area]), np.uint64(sensor_start[area + 1])
-        for sensor in range(start, end):
-            is_excluded[sensor] = False
-        has_future = area_has_future[area]
-        is_plain = not has_future
-        for sensor in suppressed_sensors:
-            if start <= sensor < end:
-                is_excluded[sensor], is_plain = True, False
-        quality_bits = 0
-        for sensor in range(start, end):
-            quality_bits |= slots[sensor]["stamp"]
-        if is_plain and quality_bits & 0xFF == 0:
+    # Unsigned indices need no test for a negative value, which would take most of these loops' time.
+    start, end = np.uint64(sensors[0]), np.uint64(sensors[1])
+    for sensor in range(start, end):
+        is_excluded[sensor] = False
+    is_plain = not has_future
+    for sensor in suppressed_sensors:
+        if sensor >= sensors[1]:
+            break
+        is_excluded[sensor], is_plain = True, False
+    quality_bits = 0
+    for sensor in range(start, end):
+        quality_bits |= slots[sensor]["stamp"]
+    if is_plain and quality_bits & 0xFF == 0:
+        return excluded_count
+    for sensor in range(start, end):
+        stamp = slots[sensor]["stamp"]
+        if not (stamp & 0xFF or has_future or is_excluded[sensor]):
             continue
-        for sensor in range(start, end):
-            stamp = slots[sensor]["stamp"]
-            if not (stamp & 0xFF or has_future or is_excluded[sensor]):
-                continue
-            value, age_us = slots[sensor]["value"], _get_evidence_age_us(arrays, sensor, as_of_us)
-            marked_time_us = marks[sensor, 0, 1] if has_future else 0
-            may_be_marked = marked_time_us != 0 and is_distrusted(marks[sensor], stamp >> 8, as_of_us)
-            if age_us < 0:
-                if marked_time_us << 8 >= min_stamp:
-                    excluded_count = _exclude_reading(
-                        excluded, excluded_count, sensor, np.nan, 0, RejectionReason.CLOCK_ERROR
-                    )
-                is_excluded[sensor] |= stamp & 0xFF != 0 or (stamp != 0 and may_be_marked)
-                continue
-            if is_excluded[sensor]:
-                reason = RejectionReason.SUPPRESSED
-            elif stamp & CONFLICT_BIT:
-                reason = RejectionReason.IDENTITY_CONFLICT
-            elif stamp & _CLOCK_UNSYNCHRONIZED or may_be_marked:
-                reason = RejectionReason.CLOCK_ERROR
-            elif stamp & 0xFF:
-                reason = RejectionReason.BAD_QUALITY
-            else:
-                continue
-            is_excluded[sensor] = True
-            excluded_count = _exclude_reading(excluded, excluded_count, sensor, value, age_us, reason)
+        value, age_us = slots[sensor]["value"], _get_evidence_age_us(arrays, sensor, arrays.timing[sensor], as_of_us)
+        marked_time_us = marks[sensor, 0, 1] if has_future else 0
+        may_be_marked = marked_time_us != 0 and is_distrusted(marks[sensor], stamp >> 8, as_of_us)
+        if age_us < 0:
+            if marked_time_us << 8 >= min_stamp:
+                excluded_count = _exclude_reading(
+                    excluded, excluded_count, sensor, np.nan, 0, RejectionReason.CLOCK_ERROR
+                )
+            is_excluded[sensor] |= stamp & 0xFF != 0 or (stamp != 0 and may_be_marked)
+            continue
+        if is_excluded[sensor]:
+            reason = RejectionReason.SUPPRESSED
+        elif stamp & CONFLICT_BIT:
+            reason = RejectionReason.IDENTITY_CONFLICT
+        elif stamp & _CLOCK_UNSYNCHRONIZED or may_be_marked:
+            reason = RejectionReason.CLOCK_ERROR
+        elif stamp & 0xFF:
+            reason = RejectionReason.BAD_QUALITY
+        else:
+            continue
+        is_excluded[sensor] = True
+        excluded_count = _exclude_reading(excluded, excluded_count, sensor, value, age_us, reason)
     return excluded_count
 
 
@@ -212,90 +216,66 @@ def _write_quantity(
     row["oldest_age_us"] = oldest_age_us if count else NO_AGE_US
 
 
-@compile_leaf_kernel
+@compile_inline_kernel
 def fuse_quantities(
-    arrays: VotingArrays,
-    gateway_start: IndexArray,
-    quantity_start: IndexArray,
-    areas: IndexArray,
-    as_of_us: int,
-    is_gateway_skipped: BoolArray,
-    quantities: RecordArray,
-) -> int:
-    """Fill the rows of `areas` as if all usable readings agreed, and return the count of `reviews`.
+    arrays: VotingArrays, gateway: int, ordered: RecordArray, as_of_us: int, quantities: RecordArray
+) -> None:
+    """Fill the rows of the `ordered` quantities of `gateway` as if all usable readings agreed, and add their scatter.
 
-    `quantities` has a row for each of the system's. A skipped gateway keeps its rows and its noise factors.
+    `quantities` has a row for each of the system's.
     """
-    slots, is_excluded, member_start, members = arrays.slots, arrays.is_excluded, arrays.member_start, arrays.members
-    review_count = 0
-    for area in areas:
-        for gateway in range(gateway_start[area], gateway_start[area + 1]):
-            arrays.gateway_scatter[gateway]["square_sum"] = arrays.gateway_scatter[gateway]["count"] = 0.0
-        for quantity in range(quantity_start[area], quantity_start[area + 1]):
-            if is_gateway_skipped[arrays.quantity_gateway[quantity]]:
+    slots, is_excluded, members = arrays.slots, arrays.is_excluded, arrays.members
+    scatter = arrays.gateway_scatter[gateway]
+    for item in ordered:
+        count = oldest_age_us = flags = fingerprint = 0
+        newest_age_us = NO_AGE_US
+        origin = weight_sum = weighted_sum = square_sum = 0.0
+        for member_index in range(np.uint64(item["start"]), np.uint64(item["end"])):
+            member = members[member_index]
+            sensor = member["sensor_index"]
+            slot, age_us = slots[sensor], _get_evidence_age_us(arrays, sensor, member, as_of_us)
+            if (age_us < 0) | is_excluded[sensor]:
                 continue
-            count = oldest_age_us = flags = fingerprint = 0
-            newest_age_us = NO_AGE_US
-            origin = weight_sum = weighted_sum = square_sum = 0.0
-            for member_index in range(member_start[quantity], member_start[quantity + 1]):
-                member = members[member_index]
-                sensor = member["sensor_index"]
-                slot, age_us = slots[sensor], _get_evidence_age_us(arrays, sensor, as_of_us)
-                if (age_us < 0) | is_excluded[sensor]:
-                    continue
-                flags |= arrays.timing[sensor]["flags"]
-                fingerprint += _hash_value(slot["value"])
-                value = slot["value"] * member["scale"]
-                origin = origin if count else value
-                difference, weight = value - origin, member["weight"] * _get_age_factor(age_us)
-                count += 1
-                weight_sum += weight
-                weighted_sum += weight * difference
-                square_sum += weight * difference * difference
-                newest_age_us, oldest_age_us = min(newest_age_us, age_us), max(oldest_age_us, age_us)
-            row, shift = quantities[quantity], weighted_sum / weight_sum
-            _write_quantity(row, count, origin + shift, weight_sum, newest_age_us, oldest_age_us)
-            # The chi-square bounds every pair's statistic. The row is disputed until `vote_quantities` decides.
-            chi_square = (square_sum - weighted_sum * shift) / _get_age_factor(oldest_age_us) if count > 1 else 0.0
-            flags |= _DISPUTED_FLAG * (not chi_square <= AGREEMENT_SIGMAS**2)
-            row["flags"] = flags | _ZERO_FLAG * ((count > 0) & (origin == 0) & (square_sum == 0))
-            row["fingerprint"] = fingerprint & 0xFFFF
-            if (count > 1) & (chi_square < MAX_NOISE_SIGMAS**2):
-                scatter = arrays.gateway_scatter[arrays.quantity_gateway[quantity]]
-                scatter["square_sum"] += min(square_sum - weighted_sum * shift, MAX_NOISE_SQUARE + count)
-                scatter["count"] += count - 1
-        for gateway in range(gateway_start[area], gateway_start[area + 1]):
-            scatter = arrays.gateway_scatter[gateway]
-            limit = scatter["count"] + 2.0 * (2.0 * scatter["count"]) ** 0.5
-            arrays.is_gateway_suspect[gateway] = scatter["square_sum"] > limit
-            for period in range(0 if is_gateway_skipped[gateway] else NOISE_PERIOD_COUNT):
-                scatter = arrays.period_scatter[gateway, period]
-                scatter["square_sum"] = scatter["count"] = 0.0
-                arrays.noise_factor[gateway, period] = 1.0
-        for quantity in range(quantity_start[area], quantity_start[area + 1]):
-            is_suspect = arrays.is_gateway_suspect[arrays.quantity_gateway[quantity]]
-            arrays.reviews[review_count] = quantity
-            review_count += is_suspect | (quantities[quantity]["flags"] & _DISPUTED_FLAG != 0)
-    return review_count
+            flags |= member["flags"]
+            fingerprint += _hash_value(slot["value"])
+            value = slot["value"] * member["scale"]
+            origin = origin if count else value
+            difference, weight = value - origin, member["weight"] * _get_age_factor(age_us)
+            count += 1
+            weight_sum += weight
+            weighted_sum += weight * difference
+            square_sum += weight * difference * difference
+            newest_age_us, oldest_age_us = min(newest_age_us, age_us), max(oldest_age_us, age_us)
+        row, shift = quantities[item["quantity"]], weighted_sum / weight_sum
+        _write_quantity(row, count, origin + shift, weight_sum, newest_age_us, oldest_age_us)
+        # The chi-square bounds every pair's statistic. The row is disputed until `vote_quantities` decides.
+        chi_square = (square_sum - weighted_sum * shift) / _get_age_factor(oldest_age_us) if count > 1 else 0.0
+        flags |= _DISPUTED_FLAG * (not chi_square <= AGREEMENT_SIGMAS**2)
+        row["flags"] = flags | _ZERO_FLAG * ((count > 0) & (origin == 0) & (square_sum == 0))
+        row["fingerprint"] = fingerprint & 0xFFFF
+        if (count > 1) & (chi_square < MAX_NOISE_SIGMAS**2):
+            scatter["square_sum"] += min(square_sum - weighted_sum * shift, MAX_NOISE_SQUARE + count)
+            scatter["count"] += count - 1
 
 
-@compile_leaf_kernel
+@compile_inline_kernel
 def collect_candidates(arrays: VotingArrays, quantity: int, as_of_us: int) -> int:
     """Write the quantity's usable readings to `candidates`, and return their count."""
     count = 0
-    for member_index in range(arrays.member_start[quantity], arrays.member_start[quantity + 1]):
-        sensor = arrays.members[member_index]["sensor_index"]
-        age_us = _get_evidence_age_us(arrays, sensor, as_of_us)
-        value = arrays.slots[sensor]["value"] * arrays.members[member_index]["scale"]
+    for member_index in range(np.uint64(arrays.member_start[quantity]), np.uint64(arrays.member_end[quantity])):
+        member = arrays.members[member_index]
+        sensor = member["sensor_index"]
+        age_us = _get_evidence_age_us(arrays, sensor, member, as_of_us)
+        value = arrays.slots[sensor]["value"] * member["scale"]
         if age_us < 0 or arrays.is_excluded[sensor]:
             continue
         if count and arrays.is_angle[quantity]:
             value -= 360.0 * np.rint((value - arrays.candidates[0]["value"]) / 360.0)
-        candidate = arrays.candidates[count]
+        candidate = arrays.candidates[np.uint64(count)]
         candidate["time_us"] = as_of_us - age_us
         candidate["period"] = (arrays.slots[sensor]["stamp"] >> (8 + NOISE_PERIOD_SHIFT)) & (NOISE_PERIOD_COUNT - 1)
         candidate["value"] = value
-        candidate["variance"] = 1.0 / arrays.members[member_index]["weight"]
+        candidate["variance"] = 1.0 / member["weight"]
         candidate["sensor_index"] = sensor
         count += 1
     return count
