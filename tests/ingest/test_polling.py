@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from gridtwin.ingest.admission import MIN_LARGE_BATCH_BYTES
-from gridtwin.ingest.groups import GroupCollector
+from gridtwin.ingest.groups import MAX_SERIES_BATCH_COUNT, GroupCollector
 from gridtwin.ingest.polling import PolledTransport, write_pieces
 from gridtwin.protocol.batch import Batch, encode_batch
 
@@ -59,12 +59,13 @@ def test_a_series_takes_only_whole_small_batches_of_its_own_connections():
     large = encode_batch(Batch(bytes(MIN_LARGE_BATCH_BYTES), 1), 4, 1)
     other_version = first[:5] + b"\x09" + first[6:]
     pieces = [first, second[:-1], second, third, first + first, b"", large, other_version, third, first[:8]]
+    pieces += [first + second[:-1], first + large, first + other_version, first * (MAX_SERIES_BATCH_COUNT + 1)]
     connections = [Mock(whole_batch_handler=collector.batch_handler) for _ in pieces]
     connections[3].whole_batch_handler = None
     offsets = np.cumsum([0, *map(len, pieces)], dtype=np.int32)
     data = np.frombuffer(bytearray().join(pieces), np.uint8)
-    assert collector.add_series(connections, data, offsets) == [1, 3, 4, 5, 6, 7, 9]
+    assert collector.add_series(connections, data, offsets) == [1, 3, 5, 6, 7, 9, 10, 11, 12, 13]
     collector.commit_group()
     committed, chunks, _ = committer.commit_batches.call_args.args
-    assert committed == [connections[0], connections[2], connections[8]]
-    assert b"".join(chunks) == first + second + third
+    assert committed == [connections[index] for index in (0, 2, 4, 4, 8)]
+    assert b"".join(chunks) == first + second + first + first + third

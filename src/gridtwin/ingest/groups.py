@@ -5,7 +5,7 @@ import time
 
 import numpy as np
 
-from gridtwin.arrays import BoolArray, ByteArray, IndexArray
+from gridtwin.arrays import ByteArray, IndexArray
 from gridtwin.ingest.admission import MIN_LARGE_BATCH_BYTES
 from gridtwin.ingest.commit import Committer
 from gridtwin.ingest.connection import BATCH_TAG, GatewayConnection
@@ -14,17 +14,28 @@ from gridtwin.jit import compile_leaf_kernel
 from gridtwin.protocol.batch import HEADER_SIZE
 
 MAX_GROUP_BYTES = 2 << 20
+MAX_SERIES_BATCH_COUNT = 32
+"""In one read. A connection that sends more is charged for them; see MAX_MESSAGES_PER_S."""
 
 
 @compile_leaf_kernel
-def select_whole_batches(data: ByteArray, offsets: IndexArray, is_selected: BoolArray) -> None:
-    """Deselect each piece of `data` that is not exactly one batch below MIN_LARGE_BATCH_BYTES."""
-    for index in range(len(is_selected)):
-        size = offsets[index + 1] - offsets[index]
-        is_selected[index] &= (
-            HEADER_SIZE <= size < MIN_LARGE_BATCH_BYTES
-            and load_word(data, offsets[index]) & (1 << 48) - 1 == BATCH_TAG << 32 | size
-        )
+def count_whole_batches(data: ByteArray, offsets: IndexArray, counts: IndexArray) -> int:
+    """Multiply each of `counts` by the batches in its piece of `data`, and return the highest.
+
+    A piece counts as 0 unless it consists of up to MAX_SERIES_BATCH_COUNT whole batches below MIN_LARGE_BATCH_BYTES.
+    """
+    max_count = 0
+    for index in range(len(counts)):
+        offset, end, count = np.int64(offsets[index]), np.int64(offsets[index + 1]), 0
+        while offset + HEADER_SIZE <= end and count < MAX_SERIES_BATCH_COUNT:
+            word = load_word(data, int(offset))
+            size = word & 0xFFFFFFFF
+            if not HEADER_SIZE <= size < MIN_LARGE_BATCH_BYTES or word >> 32 & 0xFFFF != BATCH_TAG:
+                break
+            offset, count = offset + size, count + 1
+        counts[index] *= count if offset == end else 0
+        max_count = max(max_count, counts[index])
+    return max_count
 
 
 class GroupCollector:
@@ -50,10 +61,12 @@ class GroupCollector:
     def add_series(self, connections: list[GatewayConnection], data: ByteArray, offsets: IndexArray) -> list[int]:
         """Take the usual input, without any work in Python for it, and return the indexes of the rest."""
         handler = self.batch_handler
-        is_selected = np.array([connection.whole_batch_handler is handler for connection in connections], np.bool_)
-        select_whole_batches(data, offsets, is_selected)
-        self._connections += itertools.compress(connections, is_selected.tolist())
-        indexes, start, view = (~is_selected).nonzero()[0].tolist(), 0, data.data
+        counts = np.array([connection.whole_batch_handler is handler for connection in connections], np.int32)
+        if count_whole_batches(data, offsets, counts) <= 1:
+            self._connections += itertools.compress(connections, counts.tolist())
+        else:  # The node is late, or the gateways flush more often than it reads.
+            self._connections += itertools.chain.from_iterable(map(itertools.repeat, connections, counts.tolist()))
+        indexes, start, view = np.flatnonzero(counts == 0).tolist(), 0, data.data
         for end in (*indexes, len(connections)):
             self._chunks.append(chunk := view[offsets[start] : offsets[end]].tobytes())
             self._size, start = self._size + len(chunk), end + 1

@@ -27,6 +27,9 @@ class RoundTimer:
         self._expedited_until_s = max(self._expedited_until_s, until_s)
         self._wake_up()
 
+    def is_expedited(self) -> bool:
+        return time.monotonic() < self._expedited_until_s
+
     async def wait_for_round(self, poller: SocketPoller, max_idle_s: float) -> float:
         """Return the monotonic time at which the next round was due. Without input, wait up to `max_idle_s`."""
         if not poller.had_input:
