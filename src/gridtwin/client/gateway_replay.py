@@ -21,6 +21,9 @@ if TYPE_CHECKING:
 REPLAY_TIMEOUT_S = 5.0
 MAX_REPLAY_START_DELAY_S = 1.0
 """Replay connections open at a random time within this delay, after the live connections of a reconnection storm."""
+START_DELAY_PER_READING_S = 2e-4
+MAX_BACKLOG_START_DELAY_S = 5.0
+"""A large backlog lengthens that delay. It takes minutes anyway, and all gateways may have had its outage."""
 REPLAY_IDLE_TIMEOUT_S = 10.0
 
 
@@ -46,6 +49,7 @@ class ReplayChannel(Channel):
         self.source: BacklogSource | None = None
         self._queued_reading_count = 0
         self._request_time_s: float | None = None
+        self._open_time_s: float | None = None
         self._active_time_s = 0.0
         self._credit = 0
         self._link_window = ReplayWindow()
@@ -59,6 +63,8 @@ class ReplayChannel(Channel):
     @property
     def needs_every_tick(self) -> bool:
         """It does not while it awaits credit, as nearly all gateways of a reconnection storm do, or has no work."""
+        if self._open_time_s is not None and self._open_time_s > time.monotonic() + MAX_REPLAY_START_DELAY_S:
+            return False
         if self._request_time_s is not None and self.link.is_open and not self.link.is_changing:
             return False
         return bool(
@@ -107,12 +113,20 @@ class ReplayChannel(Channel):
         if self.link.is_open:
             self.link.handle_tick(now_s)
         elif remaining_count and self.delivery.live.is_healthy(now_s):
-            self.link.open(random.uniform(0.0, MAX_REPLAY_START_DELAY_S))
+            self._open_link(remaining_count, now_s)
         self._use_credit(now_s)
         remaining_count = self.remaining_reading_count
         if remaining_count and self._credit <= 0 and self._request_time_s is None and self.can_send(now_s):
             self._request_time_s = now_s
             self.write_message(wire.encode_control(wire.Backlog(remaining_count)))
+
+    def _open_link(self, remaining_count: int, now_s: float) -> None:
+        if self._open_time_s is None:
+            max_delay_s = min(START_DELAY_PER_READING_S * remaining_count, MAX_BACKLOG_START_DELAY_S)
+            self._open_time_s = now_s + random.uniform(0.0, max_delay_s)
+        if self._open_time_s <= now_s + MAX_REPLAY_START_DELAY_S:
+            self._open_time_s = None
+            self.link.open(random.uniform(0.0, MAX_REPLAY_START_DELAY_S))
 
     def get_response_wait_s(self, now_s: float) -> float:
         credit_wait_s = 0.0 if self._request_time_s is None else now_s - self._request_time_s
