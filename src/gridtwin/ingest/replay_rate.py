@@ -2,9 +2,11 @@
 
 import math
 
+from gridtwin.ingest.version_ages import VersionAgeLimit
+
 MIN_REPLAY_RATE = 450_000.0
 """In readings per second and per log node. With a minimum, replay also ends on a node that is never idle. The disks'
-budget, which has its own minimum, can be lower."""
+budget and the limit by the versions' ages, which have their own minimums, can be lower."""
 REPLAY_BYTES_PER_READING = 4
 """On the disk."""
 MAX_REPLAY_RATE = 20_000_000.0
@@ -12,6 +14,8 @@ REPLAY_RATE_STEP = 45_000.0
 MAX_REPLAY_LOAD = 0.65
 """Of the event loop, which also serves frames."""
 MAX_BASELINE_S = 0.05
+MAX_SILENT_INTERVAL_COUNT = 25
+"""If no version is committed in this many control intervals, replay is not the cause."""
 
 
 class _DelayLimit:
@@ -44,6 +48,9 @@ class ReplayRate:
         self.peer_live_delay_s = 0.0
         """The highest of the other replicas. Usually only the shard's writer has live commits."""
         self.load = 0.0
+        self._age_limit = VersionAgeLimit()
+        self._is_replaying = False
+        self._silent_interval_count = 0
         self._delays_s: list[float] = []
         self._publication_delay_s = 0.0
         self._live_limit, self._publication_limit = _DelayLimit(0.003, 0.005), _DelayLimit(0.005, 0.01)
@@ -52,8 +59,11 @@ class ReplayRate:
         """`delay_s` runs from the scheduled time of a live group commit to its acknowledgement."""
         self._delays_s.append(delay_s)
 
-    def record_publication_delay(self, delay_s: float) -> None:
-        """`delay_s` is the time that a version's commit took: a sync on the result shard, and one in etcd."""
+    def record_publication_delay(self, delay_s: float, version_age_s: float = 0.0) -> None:
+        """The arguments are the fields of a PublicationDelay."""
+        if version_age_s > 0:
+            self._silent_interval_count = 0
+            self._age_limit.record_age(version_age_s, self.readings_per_s * self._is_replaying)
         self._publication_delay_s += 0.3 * (min(delay_s, 3 * MAX_BASELINE_S) - self._publication_delay_s)
 
     def adjust_rate(self, is_replaying: bool) -> None:
@@ -75,4 +85,8 @@ class ReplayRate:
             self.readings_per_s = max(min(MIN_REPLAY_RATE, self.readings_per_s), 0.8 * self.readings_per_s)
         else:
             self.readings_per_s = min(MAX_REPLAY_RATE, 1.05 * self.readings_per_s + REPLAY_RATE_STEP)
-        self.readings_per_s = min(self.readings_per_s, self.max_bytes_per_s / REPLAY_BYTES_PER_READING)
+        self._is_replaying, self._silent_interval_count = is_replaying, self._silent_interval_count + 1
+        if self._silent_interval_count > MAX_SILENT_INTERVAL_COUNT:
+            self._age_limit.raise_limit()
+        disk_readings_per_s = self.max_bytes_per_s / REPLAY_BYTES_PER_READING
+        self.readings_per_s = min(self.readings_per_s, disk_readings_per_s, self._age_limit.readings_per_s)
