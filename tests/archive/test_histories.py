@@ -93,7 +93,13 @@ def restore_reasons(backup, directory, **options):
 
 @pytest.mark.parametrize("name", ["offsite", "expired"], ids=["A510", "A511"])
 def test_a_restore_has_the_entries_of_the_incarnation_that_was_backed_up(locations, tmp_path, name):
-    assert restore_reasons(locations.open_backup(name), tmp_path) == {"kept"}
+    assert restore_reasons(locations.open_backup(name), tmp_path, snapshot_number=2) == {"kept"}
+
+
+def test_a_restore_does_not_take_a_trial_that_was_backed_up_last(locations, tmp_path):
+    """K17."""
+    with pytest.raises(InvalidInputError, match=r"one of --snapshot 1 .* --snapshot 2 "):
+        restore_reasons(locations.open_backup("offsite"), tmp_path)
 
 
 def test_a_restore_does_not_choose_between_incarnations_that_ran_at_the_same_time(locations, tmp_path):
@@ -116,6 +122,14 @@ def append_snapshot(locations, directory, change_counts):
     state = replace(first.state, entry_counts={0: change_counts(first.state.entry_counts[0])})
     backup.write_snapshot(2, type(first)(first.cluster_id, first.stored_counts, [], state))
     return backup
+
+
+def test_a_restore_names_a_chain_that_its_incarnation_has_not_continued(locations, tmp_path):
+    """A655: only that chain has what retention had deleted when the next one began."""
+    backup = append_snapshot(locations, tmp_path / "backup", lambda counts: counts)
+    backup.write_snapshot(3, backup.read_snapshot(1))
+    with pytest.raises(InvalidInputError, match=r"one of --snapshot 2 .* --snapshot 3 "):
+        restore_reasons(backup, tmp_path / "cluster")
 
 
 def test_a_restore_omits_the_entries_of_a_segment_that_follow_the_snapshot(locations, tmp_path):
@@ -166,3 +180,12 @@ async def test_a_log_node_knows_the_age_of_the_backup_without_the_metadata_store
 def test_a_mistaken_location_is_refused(locations, monkeypatch, arguments, message):
     monkeypatch.chdir(locations.directory)
     assert message in run_command(*arguments, expected_status=1)
+
+
+@pytest.mark.parametrize("endpoint_url", ["127.0.0.1:9000", "http://", "http://[::1", "http://127.0.0.1:port"])
+def test_an_invalid_endpoint_is_named(monkeypatch, endpoint_url):
+    """F518."""
+    for name in ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"):
+        monkeypatch.setenv(name, "test")
+    with pytest.raises(InvalidInputError, match="endpoint_url="):
+        Backup("s3://bucket/prefix", endpoint_url)

@@ -19,7 +19,7 @@ def recover_directory(
     backup: Backup, directory: Path, key_paths: Sequence[Path], report: Report, snapshot_number: int | None = None
 ) -> None:
     """The incarnation stays the same. Its registry may be old, but each command takes the newest from the cluster."""
-    _, state = select_snapshot(backup, snapshot_number, report)
+    _, state = select_snapshot(backup, snapshot_number)
     files = state.files
     backup.require_relative_names(files)
     key = find_backup_key(backup, files, key_paths)

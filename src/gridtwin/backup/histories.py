@@ -20,7 +20,6 @@ class _History(NamedTuple):
     number: int
     """Of its newest complete snapshot."""
     as_of_us: int
-    started_us: int
 
     def __str__(self) -> str:
         return f"--snapshot {self.number} (incarnation {self.incarnation}, as of {format_time(self.as_of_us)})"
@@ -46,20 +45,17 @@ def find_parent_number(backup: Backup, last_number: int, incarnation: str) -> in
     return 0
 
 
-def select_snapshot(backup: Backup, number: int | None, report: Callable[[str], None]) -> tuple[int, ClusterState]:
-    """Without `number`, return the newest, unless another incarnation has run since that one's began."""
+def select_snapshot(backup: Backup, number: int | None) -> tuple[int, ClusterState]:
+    """Without `number`, return the newest of the only history. A trial restore looks like the cluster's successor."""
     if (found := backup.find_complete_snapshot(number or backup.find_last_number())) is None:
         raise NotFoundError(f"{backup.location} holds no complete backup")
     if number not in (None, found[0]):
         raise NotFoundError(f"snapshot={number} is not the end of a backup; the one before it is {found[0]}")
     if number is None and len(histories := _list_histories(backup, found[0])) > 1:
-        *others, newest = histories
-        if concurrent := [item for item in others if item.as_of_us > newest.started_us]:
-            raise InvalidInputError(
-                f"{backup.location} holds clusters that ran at the same time, as a trial restore does; expected one "
-                f"of {', '.join(map(str, [*concurrent, newest]))}"
-            )
-        report(f"Taking {newest}. Earlier histories in this location: {', '.join(map(str, others))}")
+        raise InvalidInputError(
+            f"{backup.location} holds {len(histories)} histories, and the newest can be a trial restore or lack data "
+            f"of another; expected one of {', '.join(map(str, histories))}"
+        )
     return found
 
 
@@ -88,14 +84,16 @@ def list_segments(
 
 def _list_histories(backup: Backup, last_number: int) -> list[_History]:
     """Return them in the order of their newest snapshots. A damaged snapshot matters only to its own chain."""
-    histories: dict[str, _History] = {}
+    histories: dict[tuple[str, int], _History] = {}
+    first_numbers: dict[str | None, int] = {}  # By incarnation, where its newest chain begins.
     for number in range(1, last_number + 1):
         with contextlib.suppress(InvalidInputError, CorruptSegmentError):
-            if (state := (snapshot := backup.read_snapshot(number)).state) is not None:
+            if (snapshot := backup.read_snapshot(number)).parent_number == 0:
+                first_numbers[snapshot.incarnation] = number
+            if snapshot.state is not None:
                 incarnation = _read_incarnation(backup, snapshot)
-                earlier = histories.pop(incarnation, None)
-                started_us = state.started_us or (earlier.started_us if earlier else state.as_of_us)
-                histories[incarnation] = _History(incarnation, number, state.as_of_us, started_us)
+                histories.pop(key := (incarnation, first_numbers.get(incarnation, 0)), None)
+                histories[key] = _History(incarnation, number, snapshot.state.as_of_us)
     return list(histories.values())
 
 

@@ -52,8 +52,6 @@ class ClusterState(msgspec.Struct):
     """Of each shard that no longer has its initial members."""
     lost_overrides: dict[int, list[Segment]] = {}
     """Each shard's tombstones that can stand for an override. An earlier snapshot may still have their entries."""
-    started_us: int = 0
-    """As in Registry."""
 
 
 class Snapshot(msgspec.Struct):

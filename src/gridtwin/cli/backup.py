@@ -19,7 +19,9 @@ LocationArgument = Annotated[str, typer.Argument(metavar="BACKUP", help="A direc
 KeyFileOption = Annotated[
     list[Path] | None, typer.Option(help="A copy of backup.key or, given twice, two hosts' secrets/backup.share.")
 ]
-SnapshotOption = Annotated[int | None, typer.Option(min=1, help="As `backup` printed it. Default: the newest.")]
+SnapshotOption = Annotated[
+    int | None, typer.Option(min=1, help="As `backup` printed it. Default: the newest of the only history.")
+]
 EndpointOption = Annotated[str | None, typer.Option(help="Of an S3-compatible server that holds the backup.")]
 
 

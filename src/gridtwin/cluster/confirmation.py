@@ -11,7 +11,6 @@ from gridtwin.errors import InvalidInputError
 from gridtwin.files import write_file_atomically
 from gridtwin.model.catalog import PointCatalog
 from gridtwin.model.storage import load_system
-from gridtwin.model.times import get_system_time_us
 from gridtwin.runtime.authority import Authority
 from gridtwin.runtime.certificates import RETIRED_HOST, certify_nodes, read_issued_serials, retire_certificates
 from gridtwin.runtime.cluster_key import delete_cluster_keys, read_cluster_keys
@@ -55,7 +54,7 @@ def confirm_registry(config: ClusterConfig, registry: Registry) -> SignedRegistr
     paths = SecretPaths.from_config(config)
     registry = replace(registry, incarnation_id=config.incarnation_id, backup_target=None, host_generations={})
     # The new incarnation has the nodes of its own file.
-    registry = replace(registry, nodes=(), added_shards=(), nodes_revision=0, started_us=get_system_time_us())
+    registry = replace(registry, nodes=(), added_shards=(), nodes_revision=0)
     signed = sign_registry(registry.revoke_serials(read_issued_serials(paths).get(RETIRED_HOST, ())), Authority(paths))
     write_file_atomically(paths.registry, signed.data)
     paths.unconfirmed_registries.unlink(missing_ok=True)

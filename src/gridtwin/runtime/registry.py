@@ -96,8 +96,6 @@ class Registry(msgspec.Struct, frozen=True):
     nodes_revision: int = 0
     """As in ClusterConfig. `nodes` is empty while it is 0."""
     partner: Partner | None = None
-    started_us: int = 0
-    """When a restore or reset made credentials valid in this incarnation; 0 if 0.5.0 or earlier did that."""
 
     @property
     def order(self) -> tuple[int, int]:
