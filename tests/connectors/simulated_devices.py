@@ -60,7 +60,7 @@ class Iec104Outstation(QueuingDevice):
         self.reset_connection()
 
     def reset_connection(self):
-        self._queue = deque(item for item in (*self._unacknowledged, *self._queue) if isinstance(item, Event))
+        self._queue = deque(filter(None, (*self._unacknowledged, *self._queue)))
         self._unacknowledged, self._answers, self._output = deque(), deque(), b""
         self._is_started, self._sent_count, self._received_count, self._next_event_us = False, 0, 0, 0
 

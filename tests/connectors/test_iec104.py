@@ -8,7 +8,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from gridtwin.connectors.config import Iec104Device
-from gridtwin.connectors.samples import DeviceError
+from gridtwin.connectors.iec104 import Iec104Session
+from gridtwin.connectors.samples import ALL_STATIONS, DeviceError
 from gridtwin.model.sensors import Quality
 from gridtwin.model.times import parse_time
 from tests.connectors.harness import BAD, CLOSED, INTERMEDIATE, OPEN, START_US, Connection
@@ -23,16 +24,21 @@ class Rtu(Connection):
             Iec104Device(name="d", host="h", **options), rows, "sensor_id,gateway_id,address,station", now_us
         )
         self.sequence = self.acknowledgement = 0
+        self.has_first_request = True
         assert self.take_output() == bytes.fromhex("680407000000")
         assert self.receive_data(bytes.fromhex("68040b000000"))[6:] == INTERROGATION
+
+    def reconnect(self):
+        self.points.declare_loss(ALL_STATIONS, Quality.COMMUNICATION_LOST, 0)
+        self.session = Iec104Session(Iec104Device(name="d", host="h"), self.points.stations, self.points, self.now_us)
+        self.sequence = self.acknowledgement = 0
+        assert INTERROGATION in self.receive_data(bytes.fromhex("68040b000000"))
 
     def create_frame(self, type_id, element, address=1, cause=20, station=1, qualifier=1):
         asdu = struct.pack("<BBBBH", type_id, qualifier, cause, 0, station) + address.to_bytes(3, "little") + element
         self.sequence += 1
-        return (
-            struct.pack("<BBHH", 0x68, len(asdu) + 4, (self.sequence - 1) % 32768 << 1, self.acknowledgement << 1)
-            + asdu
-        )
+        acknowledgement = max(self.acknowledgement, self.has_first_request)
+        return struct.pack("<BBHH", 0x68, len(asdu) + 4, (self.sequence - 1) % 32768 << 1, acknowledgement << 1) + asdu
 
     def send_asdu(self, *arguments, **options):
         return self.receive_data(self.create_frame(*arguments, **options))
@@ -272,3 +278,40 @@ def test_any_input_gives_only_a_device_error_and_no_other_request(type_id, quali
     while output:
         assert output[6 : 2 + output[1]] in (b"", INTERROGATION)
         output = output[2 + output[1] :]
+
+
+def test_a_busy_device_that_never_terminates_its_answers_is_interrogated_again():
+    rtu, requests = Rtu(), b""
+    rtu.acknowledgement += 1
+    rtu.send_asdu(3, b"\x02")
+    for step in range(50):
+        output = rtu.advance_time(0.2) + rtu.send_asdu(13, struct.pack("<fB", step, 0), 2, cause=3)
+        if TEST_ACTIVATION in output:
+            rtu.receive_data(rtu.create_frame(13, struct.pack("<fB", step, 0), 3, cause=3) + TEST_CONFIRMATION)
+        requests += output
+    assert INTERROGATION in requests
+
+
+@pytest.mark.parametrize("evidence", ["an early frame", "a backlog", "one request", "three requests"])
+def test_an_answer_that_was_queued_for_an_earlier_connection_is_not_the_present_value(evidence):
+    """D607. With the first two, another process has made the request."""
+    rtu, earlier_count = Rtu(), 3 if evidence == "three requests" else 1
+    if evidence == "a backlog":
+        rtu.send_asdu(13, struct.pack("<fB", 1, 0), 2, cause=3)
+    for _ in range(earlier_count if "request" in evidence else 0):
+        rtu.reconnect()
+    rtu.has_first_request = evidence != "an early frame"
+    for _ in range(earlier_count):
+        rtu.send_asdu(3, b"\x02")
+        assert INTERROGATION in rtu.end_interrogation()
+        assert rtu.get_value("cb") is None
+    rtu.send_asdu(3, b"\x01")
+    assert rtu.get_value("cb") == OPEN
+
+
+def test_the_first_answer_after_a_reconnection_counts_if_none_was_outstanding():
+    rtu = Rtu()
+    rtu.end_interrogation()
+    rtu.reconnect()
+    rtu.send_asdu(3, b"\x01")
+    assert rtu.get_value("cb") == OPEN

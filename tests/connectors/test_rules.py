@@ -482,3 +482,81 @@ def test_a_trusted_position_is_the_true_one_for_any_clock_error(age_s, steps):
             station.send_sample(BREAKER, position, age_s)
         assert station.get_value("cb") in (None, position)
         assert step != "poll" or station.get_value("cb") == position
+
+
+def test_timed_events_with_a_steady_delay_replace_polls_on_a_link_that_is_never_silent():
+    """The polls have the changes within the deadband, so nothing proves the queue empty."""
+    station = Station()
+    for step in range(1, 1400):
+        station.wait(0.1)
+        if step % 20 == 0:
+            station.send_snapshot({BREAKER: CLOSED, POWER: step - 0.5}, is_drained=False)
+        station.send_sample(POWER, step, age_s=0.5)
+        assert step < 1300 or station.get_value("p") == step
+
+
+def test_buffered_analog_values_that_are_1_s_apart_leave_no_unknown_time():
+    station = Station()
+    times_us = [station.send_sample(POWER, 60 + step, age_s=50 - step) for step in range(10)]
+    assert not [item for item in station.list_readings("p") if item.quality and item.time_us < times_us[-1]]
+
+
+def test_a_buffered_analog_value_keeps_its_end_once_it_has_been_flushed():
+    station = Station()
+    for step in range(10):
+        station.send_sample(POWER, 60 + step, age_s=50 - step)
+        history = sorted(station.list_readings("p"))[:-1]
+        assert history[-1].quality == Quality.QUESTIONABLE
+        assert history[-1].time_us - history[-2].time_us <= 3_000_000
+
+
+def send_noise(station, generator, age_s):
+    """Send 10 events a second, and polls that are fresher. Return each event's value, and the present one after it."""
+    values = []
+    for step in range(300):
+        station.wait(0.1)
+        if step % 20 == 0:
+            station.send_snapshot({BREAKER: CLOSED, POWER: generator.gauss(50, 0.5)}, is_drained=False)
+        station.send_sample(POWER, value := generator.gauss(50, 0.5), age_s)
+        values.append((value, station.get_value("p")))
+    station.send_snapshot({BREAKER: CLOSED, POWER: 50}, is_drained=False)
+    return values
+
+
+@pytest.mark.parametrize("age_s", [None, 0.5, 2], ids=["D612", "D652", "D652-later"])
+def test_noise_on_a_link_that_is_never_silent_voids_no_polled_value(age_s):
+    station = Station()
+    values = send_noise(station, random.Random(1), age_s)
+    assert sum(present is None for _, present in values[40:]) <= 3  # An outlier voids it until the next poll.
+    readings = station.list_readings("p")
+    assert {value for value, _ in values} <= {item.value for item in readings}
+    assert len({item.time_us for item in readings}) == len(readings)
+    if age_s is None:
+        assert not {value for value, _ in values} & {item.value for item in readings if not item.quality}
+
+
+@pytest.mark.parametrize("age_s", [None, 2])
+@pytest.mark.parametrize(("value", "quality", "wait_s"), [(60, 0, 0), (0, 0, 0), (50.1, 1, 0), (50.1, 0, 2.5)])
+def test_a_polled_value_outlasts_only_noise_and_only_until_the_next_poll_is_due(age_s, value, quality, wait_s):
+    station = Station()
+    send_noise(station, random.Random(1), age_s)
+    station.send_sample(POWER, value, age_s, quality)
+    station.wait(wait_s)
+    assert station.get_value("p") is None
+
+
+def test_events_with_tags_in_whole_seconds_follow_each_other_across_a_poll_that_is_not_stored():
+    station, generator = Station(), random.Random(1)
+    for step in range(300):
+        station.wait(0.1)
+        if step % 23 == 0:
+            station.send_snapshot({BREAKER: CLOSED, POWER: generator.gauss(50, 0.1)}, is_drained=False)
+        station.send_sample(POWER, value := generator.gauss(50, 0.5), (station.now_us + 1000) % 10**6 / 1e6)
+        assert step < 40 or station.get_value("p") == value
+
+
+def test_a_poll_that_differs_by_more_than_noise_replaces_a_recent_event():
+    station = Station()
+    send_noise(station, random.Random(1), 0.5)
+    station.send_snapshot({BREAKER: CLOSED, POWER: 60}, is_drained=False)
+    assert station.get_value("p") == 60

@@ -14,6 +14,7 @@ from cryptography import x509
 from prometheus_client import generate_latest
 
 from gridtwin.client.spool import Spool
+from gridtwin.connectors import rules
 from gridtwin.connectors.config import GatewayConfig, Iec104Device
 from gridtwin.connectors.event_log import EventLog
 from gridtwin.connectors.link import TICK_INTERVAL_S
@@ -86,6 +87,21 @@ async def test_one_link_feeds_two_gateways_and_a_stop_voids_both(shard):
     async with shard.create_client(spool_directory=shard.spool_directory / "gw-a.gateway") as client:
         await client.drain()
     await wait_for_position(shard, "cb-change", None)
+
+
+async def test_the_verdict_on_a_fast_clock_outlasts_a_restart(shard):
+    """D505."""
+    async with run_front_end(shard) as (service, outstation):
+        await wait_for_position(shard, "cb-change", CLOSED)
+        outstation.publish_values(1, np.array([0]), OPEN, get_system_time_us() + 600_000_000)
+        await wait_until(lambda: list(shard.spool_directory.glob("*.clocks")))
+    async with run_front_end(shard) as (service, outstation):
+        await wait_until(lambda: service.readers[0].points.points["has_snapshot"].all())
+        counts = service.readers[0].points.outcome_counts
+        for station in (1, 2):
+            outstation.publish_values(station, np.array([0]), OPEN, get_system_time_us() - 10_000_000)
+        await wait_until(lambda: counts[rules.MISTIMED] + counts[rules.LATE] == 2)
+        assert counts[rules.MISTIMED] == 1
 
 
 async def test_readings_that_the_client_refuses_are_kept_and_the_device_waits(shard):

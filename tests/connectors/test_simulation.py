@@ -205,3 +205,9 @@ def test_acknowledged_events_are_stored_and_good_readings_were_true(device_type,
             gap_us = min(gap_us for gap_us in simulation.gap_times_us if gap_us >= time_us)
             end_us = min(next_us, gap_us, simulation.now_us)
             assert simulation.was_true(index, value, end_us - 5_000_000, end_us + max_lead_us), (index, reading, end_us)
+
+
+@pytest.mark.parametrize("seed", [62828, 62864])
+def test_answers_that_outlast_their_connection_in_a_long_queue_do_not_count(seed, tmp_path, monkeypatch):
+    """D607."""
+    test_acknowledged_events_are_stored_and_good_readings_were_true(Iec104Outstation, seed, tmp_path, monkeypatch)

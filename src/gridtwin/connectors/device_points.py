@@ -53,6 +53,7 @@ class DevicePoints:
         self.outcome_counts = np.zeros(len(rules.OUTCOMES), np.int64)
         self.device_id = compute_device_id(device.name)
         self.event_log: EventLog | None = None
+        self.unanswered_counts: dict[int, int] = {}
         self.loss_count = 0
         self.needs_snapshot = False
         stations, starts, counts = np.unique(self.keys >> STATION_SHIFT, return_index=True, return_counts=True)
@@ -131,6 +132,14 @@ class DevicePoints:
         )
         self.needs_snapshot |= has_recovered
         return has_frozen
+
+    def list_fast_stations(self) -> list[int]:
+        stations: list[int] = self.groups["station"][self.groups["is_clock_fast"]].tolist()
+        return stations
+
+    def mark_fast_stations(self, stations: list[int]) -> None:
+        rows = np.isin(self.groups["station"], stations)
+        self.groups["is_clock_fast"][rows], self.groups["untimely_us"][rows] = True, self._monotonic_clock()
 
     def _restore_undated_points(self) -> None:
         if self._link["has_undated_event"]:

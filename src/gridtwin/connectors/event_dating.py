@@ -26,6 +26,11 @@ MAX_MATCH_DELAY_US = 500_000
 RENEWAL_AGE_US = 2_400_000
 """An event without a time requests a snapshot if the queue was last drained this long ago, until the proof is twice as
 old as it may be. More polls would only delay a real backlog."""
+MIN_NOISE_CHANGE_COUNT, MIN_CHANGES_PER_RECURRENCE = 8, 10
+"""A point's noise is known after this many changes, unless its values recur: those are steps."""
+NOISE_FACTOR = 5.0
+"""Of the median change. Two samples of normal noise differ by more once in a thousand times."""
+MEDIAN_STEP_FACTOR = 1.1
 AGE_WINDOW_US = 10_000_000
 MIN_TIMELY_US = 120_000_000
 """Without a proof of a drained queue, recent times clear a clock after this long. A delay that equals the clock's error
@@ -89,6 +94,12 @@ def record_event_value(link: Record, point: Record, value: float) -> None:
         if value == point["earlier_event_value"]:
             point["recurred_us"] = link["monotonic_us"]
             point["recurrence_count"] += 1
+        change, typical_change = abs(value - point["event_value"]), point["typical_change"]
+        if point["change_count"] < MIN_NOISE_CHANGE_COUNT // 2:  # A step among the first must not set the scale.
+            point["typical_change"] = min(change, typical_change) if point["change_count"] else change
+        else:
+            change = min(change, typical_change * MEDIAN_STEP_FACTOR)
+            point["typical_change"] = max(change, typical_change / MEDIAN_STEP_FACTOR)
         point["earlier_event_value"] = point["event_value"]
         point["change_count"] += 1
         point["unpolled_change_count"] += 1
@@ -105,6 +116,16 @@ def record_event_value(link: Record, point: Record, value: float) -> None:
         if link["missing_count"] == 0:
             link["drained_us"] = max(link["drained_us"], link["missing_us"] - 1)
     point["poll_ahead_us"] = 0
+
+
+@compile_inline_kernel
+def is_within_noise(point: Record, value: float) -> bool:
+    """Return whether `value` is about as near to the good present value as successive events are to each other."""
+    if point["quality"] or point["is_discrete"] or point["is_repeated"] or value == 0 or point["value"] == 0:
+        return False
+    min_change_count = max(MIN_NOISE_CHANGE_COUNT, MIN_CHANGES_PER_RECURRENCE * np.int64(point["recurrence_count"]))
+    is_near = abs(value - point["value"]) <= NOISE_FACTOR * point["typical_change"]
+    return bool(point["change_count"] >= min_change_count and is_near)
 
 
 @compile_inline_kernel

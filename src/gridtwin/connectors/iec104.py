@@ -7,6 +7,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from gridtwin.connectors.config import PROBE_INTERVAL_S, Iec104Device
+from gridtwin.connectors.iec104_answers import AnswerTracker
 from gridtwin.connectors.iec104_frames import (
     OBJECTS_OFFSET,
     SEQUENCE_MODULUS,
@@ -31,6 +32,7 @@ MIN_LENGTH, MAX_LENGTH = 4, 253
 START_ACTIVATION, START_CONFIRMATION, TEST_ACTIVATION, TEST_CONFIRMATION = 0x07, 0x0B, 0x43, 0x83
 END_OF_INITIALIZATION, INTERROGATION = 70, 100
 ACTIVATION, ACTIVATION_CONFIRMATION = 6, 7
+CAUSE_MASK = 0x3F
 GLOBAL_STATION = 0xFFFF
 _CONTROL = struct.Struct("<BBHH")
 _ASDU_HEADER = struct.Struct("<BBBBH")
@@ -55,6 +57,7 @@ class Iec104Session:
         self._send_times_us: deque[int] = deque()
         """Of the frames that the device has not acknowledged."""
         self._queue_monitor = QueueMonitor(sink, device.acknowledgement_count, now_us)
+        self._answers = AnswerTracker(sink.unanswered_counts)
         self._schedule = SnapshotSchedule(device.poll_interval_s)
         self._due_stations: deque[int] = deque()
         self._unconfirmed_stations = dict.fromkeys(self._stations)
@@ -79,7 +82,8 @@ class Iec104Session:
         for station, time_us in list(self._interrogation_times_us.items()):
             if now_us > time_us + self._timeout_us:
                 self._finish_interrogation(station)
-                self._overdue_periods_us[station] = now_us, now_us + MAX_ANSWER_DELAY_US
+                if not self._answers.record_timeout(station):
+                    self._overdue_periods_us[station] = now_us, now_us + MAX_ANSWER_DELAY_US
                 self._end_cycle(station, now_us)
         self._start_interrogations(now_us)
         self._acknowledge_frames(1, now_us)
@@ -95,6 +99,8 @@ class Iec104Session:
                 raise DeviceError(f"a frame starts with {data[offset : offset + 2].hex()}; expected 68 and a length")
             if offset + 2 + length > len(data):
                 break
+            if self._answers.awaits_first_frame and 2 + length >= OBJECTS_OFFSET:
+                self._examine_first_frame(data[offset : offset + OBJECTS_OFFSET])
             offset, frame_count, sample_count, acknowledgement, station = decode_frames(
                 array, offset, self._receive_sequence, SAMPLES
             )
@@ -105,6 +111,11 @@ class Iec104Session:
             self._count_frames(frame_count, acknowledgement)
             if station in self._interrogation_times_us:
                 self._interrogation_times_us[station] = now_us
+                is_polled = SAMPLES["flags"][:sample_count] & IS_POLLED != 0
+                self._answers.record_values(station, int(np.count_nonzero(is_polled)))
+                if self._answers.may_be_stale(station):  # As events, they would match the next answer: a false proof.
+                    events = SAMPLES[:sample_count][~is_polled]
+                    SAMPLES[: len(events)], sample_count = events, len(events)
             elif station >= 0:  # It answers a request that has timed out, or one of an earlier connection.
                 SAMPLES["flags"][:sample_count] &= 0xFF ^ IS_POLLED
             self._sink.add_samples(sample_count)
@@ -112,6 +123,13 @@ class Iec104Session:
         self._queue_monitor.finish_read(now_us)
         self._start_interrogations(now_us)
         self._acknowledge_frames(self._device.acknowledgement_count, now_us)
+
+    def _examine_first_frame(self, header: bytes) -> None:
+        """Unless it answers this connection's interrogation, the device has a queue from before."""
+        type_id, _, cause, _, _ = _ASDU_HEADER.unpack_from(header, _CONTROL.size)
+        if type_id != END_OF_INITIALIZATION:
+            is_answer = type_id == INTERROGATION or cause & CAUSE_MASK == STATION_INTERROGATION
+            self._answers.record_first_frame(is_answer and _CONTROL.unpack_from(header)[3] != 0)
 
     def _acknowledge_frames(self, min_count: int, now_us: int) -> None:
         if (self._receive_sequence - self._acknowledged_sequence) % SEQUENCE_MODULUS >= min_count:
@@ -138,6 +156,8 @@ class Iec104Session:
             elif first == (TEST_CONFIRMATION if self._is_started else START_CONFIRMATION):
                 if self._probe_us is not None:
                     self._queue_monitor.handle_confirmation(self._probe_us, now_us)
+                    if self._queue_monitor.proven_us == now_us:
+                        self._answers.record_empty_queue(self._interrogation_times_us)
                 self._is_started, self.confirmed_us, self._probe_us = True, self._probe_us or self.confirmed_us, None
             else:
                 raise DeviceError(f"the control field {frame[2:].hex()} is unexpected")
@@ -160,16 +180,22 @@ class Iec104Session:
             self.request_snapshot()
         elif type_id != INTERROGATION:
             self.skipped_count += qualifier & 0x7F
+        is_end = type_id == INTERROGATION and cause != ACTIVATION_CONFIRMATION  # Terminated or refused.
         if station in self._interrogation_times_us:
-            if (type_id, cause) == (INTERROGATION, ACTIVATION_CONFIRMATION) or cause == STATION_INTERROGATION:
-                self._interrogation_times_us[station] = now_us
-            elif type_id == INTERROGATION:  # Terminated or refused.
+            if is_end and self._answers.may_be_stale(station):
+                del self._interrogation_times_us[station]
+                self._due_stations.appendleft(station)
+            elif is_end:
                 self._finish_interrogation(station)
                 self._overdue_periods_us.clear()  # A queue would have delivered the earlier answers first.
+            elif type_id == INTERROGATION or cause == STATION_INTERROGATION:
+                self._interrogation_times_us[station] = now_us
         elif type_id == INTERROGATION and station in self._overdue_periods_us:
             # The queue may also hold an answer for an earlier connection, which has passed for one of this one.
             interval_us = round(self._device.poll_interval_s * 1e6)
             self._overdue_periods_us[station] = now_us, now_us + interval_us + self._timeout_us
+        if is_end:
+            self._answers.record_termination(station)
 
     def _count_frames(self, received_count: int, acknowledgement: int) -> None:
         pending_count = (self._send_sequence - acknowledgement) % SEQUENCE_MODULUS
@@ -213,6 +239,7 @@ class Iec104Session:
         while due and len(running) < self._device.max_interrogation_count and len(self._send_times_us) < SEND_WINDOW:
             station = due.popleft()
             running[station] = now_us
+            self._answers.record_request(station)
             self._sink.begin_snapshot(station)
             asdu = _ASDU_HEADER.pack(INTERROGATION, 1, ACTIVATION, 0, station) + bytes([0, 0, 0, STATION_INTERROGATION])
             self.output += _CONTROL.pack(START, 4 + len(asdu), self._send_sequence << 1, self._receive_sequence << 1)

@@ -61,6 +61,7 @@ class _Recorder:
         self._times: dict[int, tuple[int, int, int]] = {}
         """The time, the flags and the arrival of each point's last sample that had a time."""
         self._session: Session | None = None
+        self.unanswered_counts: dict[int, int] = {}
         self.link = Link(device, self._mapping.stations, self, self._keep_session)
 
     def add_samples(self, count: int) -> None:

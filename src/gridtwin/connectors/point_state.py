@@ -15,6 +15,9 @@ POINT_DTYPE = np.dtype(
         ("newest_us", "<i8"),
         ("newest_stored_us", "<i8"),  # The time of that sample's reading.
         ("history_end_us", "<i8"),  # Of the last reading that ended the use of an analog value in history.
+        ("history_us", "<i8"),  # Of that value.
+        ("history_take_count", "<i8"),  # With `history_entry`, where that reading is queued.
+        ("typical_change", "<f8"),  # Tracks the median difference of successive events.
         ("event_value", "<f8"),  # With `event_quality`, of the last event. It counts only with `has_event`.
         ("earlier_event_value", "<f8"),  # Of the last event that differed from it.
         ("recurred_us", "<i8"),  # Monotonic. An event has returned to that value.
@@ -30,6 +33,8 @@ POINT_DTYPE = np.dtype(
         ("change_count", "<i2"),  # Of its recent events.
         ("recurrence_count", "<i2"),  # Those that have returned to `earlier_event_value`.
         ("unpolled_change_count", "<i4"),  # Since `polled_us`.
+        ("history_entry", "<i4"),
+        ("unordered_count", "<i4"),  # Events that may be newer than the present value, and are within its noise.
         ("gateway_index", "<i4"),
         ("group_index", "<i4"),
         ("sensor_index", "<u2"),
@@ -44,6 +49,7 @@ POINT_DTYPE = np.dtype(
         ("is_interrupted", "?"),  # A loss has followed `changed_us` closely, so the next interval is the link's.
         ("is_delayed", "?"),  # An earlier sample should have had its change, and no change was recent since.
         ("is_polled", "?"),  # A snapshot has contained it.
+        ("is_timed_event", "?"),  # The source of its present analog value.
         ("is_event_source", "?"),  # It has had an event.
         ("has_event", "?"),  # Since `requested_us`.
         ("has_snapshot", "?"),  # Since `loss_us`.

@@ -12,8 +12,8 @@ from gridtwin.jit import compile_inline_kernel, compile_leaf_kernel
 ENTRY_DTYPE = np.dtype(
     [("time_us", "<i8"), ("value", "<f8"), ("next", "<i4"), ("sensor_index", "<u2"), ("quality", "u1")], align=True
 )
-FIRST, LAST, LENGTH = range(3)
-"""The columns of `ReadingQueues.lists`."""
+FIRST, LAST, LENGTH, TAKE_COUNT = range(4)
+"""The columns of `ReadingQueues.lists`. An entry can be changed until its list's TAKE_COUNT increases."""
 
 QueuedReadings = tuple[Int64Array, FloatArray, Int64Array, Int64Array]
 """The arguments of `GatewayClient.report_arrays`."""
@@ -22,7 +22,7 @@ QueuedReadings = tuple[Int64Array, FloatArray, Int64Array, Int64Array]
 class ReadingQueues:
     def __init__(self, gateway_count: int) -> None:
         self.entries: RecordArray = np.zeros(0, ENTRY_DTYPE)
-        self.lists = np.zeros((gateway_count + 1, 3), np.int64)
+        self.lists = np.zeros((gateway_count + 1, 4), np.int64)
         """A row for each gateway, and a last one for the free entries."""
 
     def reserve_entries(self, count: int) -> None:
@@ -81,3 +81,4 @@ def _take_readings(
     lists[-1, FIRST] = lists[gateway, FIRST]
     lists[-1, LENGTH] += len(values)
     lists[gateway, LENGTH] = 0
+    lists[gateway, TAKE_COUNT] += 1

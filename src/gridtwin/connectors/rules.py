@@ -18,6 +18,8 @@ a flagged reading at the present time, as soon as its last reading may no longer
 9. A group, the points of one station and gateway on one link, is frozen and flagged if none of its values has changed
    for a time, which is short if one was continuous, or if it repeats stale analog values and sends nothing recent.
    A group without analog values is frozen with any other of its station or gateway.
+10. Noise contradicts nothing. An analog event that cannot be ordered after the present value, but is within its noise,
+   voids the point only when that value is MAX_UNORDERED_AGE_US old. Such a poll does not replace a recent timed event.
 """
 
 import numpy as np
@@ -27,7 +29,7 @@ from gridtwin.client.gateway_readings import MAX_VALUE
 from gridtwin.connectors import event_dating as dating
 from gridtwin.connectors import freeze_detection as freezing
 from gridtwin.connectors.point_state import MAX_EVENT_AGE_US
-from gridtwin.connectors.queues import append_reading
+from gridtwin.connectors.queues import LAST, TAKE_COUNT, append_reading
 from gridtwin.connectors.samples import (
     HAS_INVALID_TIME,
     HAS_TIME,
@@ -46,6 +48,12 @@ MIN_REPEAT_INTERVAL_US = 1_000_000
 """An unchanged position is forwarded at most this often, which still keeps a periodic breaker sensor fresh."""
 ON_CHANGE_REPEAT_INTERVAL_US = 30_000_000
 """The same for a position that the client repeats by itself. It only restores one that the client has flagged."""
+MAX_UNORDERED_AGE_US = 2_400_000
+"""The default poll interval and its jitter. With the period of `expire_points`, it is below MAX_EVENT_AGE_US."""
+MAX_UNORDERED_COUNT = 1000
+"""Those without a time are stored in as many microseconds before the present value."""
+MAX_PREFERRED_AGE_US = 1_500_000
+"""Of an event that a poll does not replace. The next poll comes before the cluster's limit on a reading's age."""
 ZERO_TOLERANCE = 1e-6
 """Of a point's offset: the rounding error of a raw value that stands for 0."""
 MAX_READINGS_PER_SAMPLE = 3
@@ -82,6 +90,7 @@ def _report_present(
 ) -> None:
     """Make this the point's newest reading. It must be flagged, or known to be newer than the last one."""
     point["value"], point["quality"] = value, quality
+    point["unordered_count"], point["is_timed_event"] = 0, False
     point["reported_us"] = max(time_us, point["reported_us"] + 1)
     append_reading(entries, lists, point, point["reported_us"], value, quality)
 
@@ -124,9 +133,28 @@ def _store_history(
         append_reading(entries, lists, point, time_us + 1, value, _QUESTIONABLE)
         return
     end_us = ((time_us + 1) // MAX_EVENT_AGE_US + 1) * MAX_EVENT_AGE_US - 1  # No device's time tag equals it.
-    if end_us < point["reported_us"] and end_us != point["history_end_us"]:
-        point["history_end_us"] = end_us
+    gateway, previous_us, point["history_us"] = point["gateway_index"], point["history_us"], time_us
+    if end_us == point["history_end_us"]:
+        return
+    is_queued = point["history_take_count"] == lists[gateway, TAKE_COUNT]
+    if is_queued and previous_us < point["history_end_us"] < time_us <= previous_us + MAX_EVENT_AGE_US:
+        # The predecessor needs no end. Only a queued one can be moved, because a crash must not separate the two.
+        point["history_end_us"] = max(min(end_us, point["reported_us"] - 1), time_us + 1)
+        entry = entries[point["history_entry"]]
+        entry["time_us"], entry["value"] = point["history_end_us"], value
+    elif end_us < point["reported_us"]:
         append_reading(entries, lists, point, end_us, value, _QUESTIONABLE)
+        point["history_end_us"], point["history_entry"] = end_us, lists[gateway, LAST]
+        point["history_take_count"] = lists[gateway, TAKE_COUNT]
+
+
+@compile_inline_kernel
+def _tolerate_event(point: Record, value: float, quality: int, now_us: int) -> bool:
+    """Rule 10. Return whether the present value stays."""
+    is_recent = point["reported_us"] >= now_us - MAX_UNORDERED_AGE_US and point["unordered_count"] < MAX_UNORDERED_COUNT
+    is_tolerated = bool(not quality and is_recent and dating.is_within_noise(point, value))
+    point["unordered_count"] += is_tolerated
+    return is_tolerated
 
 
 @compile_inline_kernel
@@ -178,13 +206,17 @@ def _apply_timed_sample(
     if is_newest and time_us >= now_us - MAX_EVENT_AGE_US and (is_polled or time_us >= point["loss_us"]):
         is_in_order = time_us > point["reported_us"] or is_polled or quality | frozen_flag != 0
         if not is_in_order and not point["quality"]:
-            is_in_order = value == point["value"] or dating.follows_poll(link, group, point, time_us)
+            is_in_order = point["is_timed_event"] or value == point["value"]
+            is_in_order = is_in_order or dating.follows_poll(link, group, point, time_us)
         if is_in_order:
             outcome = _forward_sample(entries, lists, point, time_us, value, quality | frozen_flag)
             point["confirmed_us"] = now_us
+            point["is_timed_event"] |= outcome == FORWARDED and not (is_polled or point["is_discrete"])
             point["newest_stored_us"] = point["reported_us"] if outcome in (FORWARDED, FLAGGED) else time_us
             return outcome, False
     is_contradicted = not point["quality"] and (quality | frozen_flag != 0 or value != point["value"])
+    if is_contradicted and not is_polled and time_us >= now_us - MAX_EVENT_AGE_US:
+        is_contradicted = not _tolerate_event(point, value, quality | frozen_flag, now_us)
     if is_contradicted or history_us + 1 >= point["reported_us"]:
         _report_present(entries, lists, point, max(now_us, history_us + 2), value, quality or _QUESTIONABLE)
     if is_new_change:
@@ -232,8 +264,11 @@ def _apply_sample(
             if (point["has_event"] and is_overtaken) or is_outdated:  # Rule 6.
                 _forward_sample(entries, lists, point, now_us, value, _QUESTIONABLE)
                 return CONTRADICTORY, not is_outdated
-            if point["has_event"] and not is_discrete and not point["quality"]:
+            if point["has_event"] and not is_discrete and not point["quality"] and not point["unordered_count"]:
                 return UNCHANGED, False  # The event may be the newer one.
+            is_preferred = point["is_timed_event"] and point["reported_us"] >= now_us - MAX_PREFERRED_AGE_US
+            if is_preferred and not frozen_flag and dating.is_within_noise(point, value):
+                return UNCHANGED, False  # Rule 10: its successors would look older than the poll.
         if is_discrete or quality or is_steady or not time_us:
             return _forward_sample(entries, lists, point, now_us, value, quality | frozen_flag), False
 
@@ -254,6 +289,10 @@ def _apply_sample(
         point["confirmed_us"] = now_us
         outcome = _forward_sample(entries, lists, point, now_us, value, quality | frozen_flag)
         return outcome, dating.needs_renewal(link)
+    if _tolerate_event(point, value, quality | frozen_flag, now_us):
+        stored_us = point["reported_us"] - MAX_UNORDERED_COUNT - 1 + point["unordered_count"]
+        append_reading(entries, lists, point, stored_us, value, _QUESTIONABLE)
+        return FLAGGED, dating.needs_renewal(link)
     link["has_undated_event"] = True
     _forward_sample(entries, lists, point, now_us, value, quality | _UNSYNCHRONIZED)
     return FLAGGED, is_discrete or dating.needs_renewal(link)
@@ -361,10 +400,11 @@ def expire_points(
     now_us: int,
     monotonic_us: int,
 ) -> tuple[bool, bool]:
-    """Rules 8 and 9. Return whether a group has frozen since the last call, and whether one has recovered."""
+    """Rules 8 to 10. Return whether a group has frozen since the last call, and whether one has recovered."""
     has_frozen, has_recovered = freezing.update_groups(groups, monotonic_us)
     for point in points:
         is_expired = point["confirmed_us"] < now_us - max_unconfirmed_us
+        is_expired |= point["unordered_count"] != 0 and point["reported_us"] < now_us - MAX_UNORDERED_AGE_US
         if (is_expired or groups[point["group_index"]]["was_frozen"]) and not point["quality"]:
             since_us = point["confirmed_us"] if is_expired and point["is_discrete"] else now_us
             _void_point(entries, lists, point, _QUESTIONABLE, since_us, now_us)

@@ -56,6 +56,9 @@ class DeviceError(GridtwinError):
 class Sink(Protocol):
     """Receives the results of one device's sessions. A station is a common address or a PMU's ID code."""
 
+    unanswered_counts: dict[int, int]
+    """By station, the snapshot requests whose answers the device may still have queued. Its sessions update it."""
+
     def add_samples(self, count: int) -> None:
         """Read the first `count` rows of SAMPLES."""
 

@@ -17,6 +17,7 @@ import uvloop
 
 from gridtwin.client.gateway import CentreStatus, GatewayClient
 from gridtwin.connectors import rules
+from gridtwin.connectors.clock_verdicts import ClockVerdictFile
 from gridtwin.connectors.config import Device, GatewayConfig, PolledDevice, load_gateway_config
 from gridtwin.connectors.device_points import DevicePoints, recover_events
 from gridtwin.connectors.event_log import EventLog
@@ -203,9 +204,11 @@ class GatewayService:
         event_log = None
         try:
             await self._start_gateways()
+            verdicts = ClockVerdictFile(self._find_shared_path("clocks"), [reader.points for reader in self.readers])
             event_log = self._recover_events()
             async with asyncio.TaskGroup() as group:
                 jobs = [] if event_log is None else [self._release_events(event_log), event_log.sync_on_request()]
+                jobs.append(verdicts.keep_saving())
                 for index, reader in enumerate(self.readers):
                     jobs.append(self._run_link(reader.link, index * LINK_START_INTERVAL_S))
                 tasks = [group.create_task(job) for job in jobs]
@@ -251,9 +254,7 @@ class GatewayService:
         """Open the event log, and report what a crash has left in it like buffered events. PMUs have no events."""
         if not (devices := [reader.points for reader in self.readers if isinstance(reader.link.device, PolledDevice)]):
             return None
-        # The spools of these gateways are locked. Another one may have been the first in an earlier point list.
-        paths = [self._get_spool_path(gateway_id, "events") for gateway_id in self._point_list.gateway_ids]
-        event_log = EventLog(next(filter(Path.exists, paths), paths[0]))
+        event_log = EventLog(self._find_shared_path("events"))
         for gateway in self.gateways:
             gateway.event_log = event_log
         for reader in self.readers:
@@ -274,6 +275,11 @@ class GatewayService:
                 durable_until_s = min(gateway.client.find_durable_until_s() for gateway in self.gateways)
                 while flushed and flushed[0][0] < durable_until_s:
                     event_log.release_events(flushed.popleft()[1])
+
+    def _find_shared_path(self, suffix: str) -> Path:
+        """The spools of these gateways are locked. Another one may have been the first in an earlier point list."""
+        paths = [self._get_spool_path(gateway_id, suffix) for gateway_id in self._point_list.gateway_ids]
+        return next(filter(Path.exists, paths), paths[0])
 
     def _get_spool_path(self, gateway_id: str, suffix: str) -> Path:
         return Path(self._config.spool_directory) / f"{quote(gateway_id, safe='')}.{suffix}"
