@@ -2,9 +2,9 @@
 
 import pytest
 
-from gridtwin.alarms.store import HEAD_KEY, Progress
+from gridtwin.alarms.store import HEAD_KEY, LOST_LIST_TIMEOUT_US, Progress
 from gridtwin.alarms.table import PAGE_ALARM_COUNT
-from gridtwin.errors import DataDeletedError
+from gridtwin.errors import DataDeletedError, UnavailableError
 from gridtwin.model.times import get_system_time_us
 from gridtwin.versions import answers
 from gridtwin.versions.answers import AnswerStore
@@ -99,3 +99,24 @@ async def test_a_requested_checkpoint_replaces_the_lost_blobs_of_a_running_list(
     await node.store_backup()
     await storage.delete_head()
     assert await storage.create_node().list_states() == ["acknowledged"] * 2
+
+
+@pytest.mark.parametrize("has_running_node", [False, True])
+async def test_a_lost_list_outlasts_the_restart_of_an_api_node(storage, tmp_path, has_running_node):
+    """K92."""
+    now_us = get_system_time_us()
+    node, restarted = (Node(storage.metadata, storage, lambda: now_us, tmp_path / "copy") for _ in range(2))
+    await acknowledge_new_alarms(node, range(2))
+    await node.save_local_copy()
+    await node.observe(create_condition(2))
+    storage.lost_blobs.update(await node.list_blobs())
+    await storage.create_node().request_checkpoint()
+    with pytest.raises(UnavailableError):
+        await restarted.list_states()
+    if has_running_node:
+        await node.commit_alarms(lambda _: [], (None, Progress(1, 1)))
+    else:
+        now_us += LOST_LIST_TIMEOUT_US
+        with pytest.raises(UnavailableError):
+            await restarted.list_states()
+    assert await restarted.list_states() == ["acknowledged"] * 2 + ["unacknowledged"] * has_running_node

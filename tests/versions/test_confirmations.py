@@ -4,18 +4,20 @@ One process crashes at each step of a script in turn. Then every node loses its 
 store returns as each of its earlier states. Each confirmed item must be read back, or the read must be refused.
 """
 
+import asyncio
 import contextlib
 import copy
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from gridtwin.errors import UnavailableError
 from gridtwin.files import write_checked_json
+from gridtwin.log.head import witness as witness_module
 from gridtwin.log.head.checked_store import CheckedStore
 from gridtwin.log.head.manifest import HEAD_KEY, Head, Manifest, decode_record, encode_record
-from gridtwin.log.head.witness import VersionWitness
+from gridtwin.log.head.witness import VersionWitness, WitnessSources
 from gridtwin.log.marked_blobs import create_count_mark
 from gridtwin.pipeline import head
 from gridtwin.runtime.config import ClusterConfig, NodeConfig
@@ -178,6 +180,39 @@ async def test_a_leader_that_has_not_noticed_a_rollback_gives_up_the_store(tmp_p
     with pytest.raises(UnavailableError, match="the log has write_count=1"):
         await node.writer.start_term()
     assert HEAD_KEY not in world.entries
+
+
+@pytest.mark.parametrize("is_reachable", [True, False])
+async def test_a_leader_that_misses_the_notification_of_a_write_notices_its_rollback(
+    tmp_path, monkeypatch, is_reachable
+):
+    """K14. Without the leader's acknowledgement, the answer waits for its next version."""
+    monkeypatch.setattr(witness_module, "WRITE_COUNT_TIMEOUT_S", 600.0)
+    world = World(tmp_path)
+    leader = head.HeadWriter(CheckedStore(world, leader_witness := VersionWitness()), world, leader_witness)
+    await leader.start_term()
+    await leader.commit_version(1, 1, "", ())
+
+    async def call_leader(request, *_):
+        if not is_reachable or not isinstance(request, witness_module.WriteCounted):
+            raise UnavailableError("the leader is cut off")
+        leader_witness.handle_write_count(request)
+
+    peers = SimpleNamespace(get=lambda _: SimpleNamespace(notify=Mock(), call=call_leader))
+    witness = VersionWitness(WitnessSources(ClusterConfig(1, (NodeConfig("leader", "sequencer", 1),)), peers, world))
+    witness.record_version(1)
+    image, time_us = world.entries, 2
+    writing = asyncio.create_task(AnswerStore(CheckedStore(world, witness), world).put_answer("key", b"answer"))
+    while (await asyncio.wait([writing], timeout=0.2))[1]:
+        await leader.commit_version(time_us, time_us, "", ())
+        time_us += 1
+    assert writing.result() == b"answer"
+    world.entries = image
+    with pytest.raises((UnavailableError, head.TermLostError)):
+        await leader.commit_version(time_us, time_us, "", ())
+    with pytest.raises(UnavailableError, match="the log has"):  # noqa: PT012
+        await leader.read_head()
+        await leader.start_term()
 
 
 @pytest.mark.parametrize("is_store_lost", [False, True])

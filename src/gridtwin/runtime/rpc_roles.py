@@ -46,7 +46,7 @@ SENDER_ROLES: dict[str, tuple[Role, ...]] = {
     "CheckEntry": ("log",),
     "CheckLocalCopies": ("log",),
     "FindGap": ("log",),
-    "GetClockHistory": ("log", "api"),
+    "GetClockHistory": ("log", "api", "sequencer"),
     "GetKnownMembership": ("log",),
     "ListSalvageableOverrides": ("log",),
     "LogEntries": ("log",),
@@ -75,7 +75,7 @@ SENDER_ROLES: dict[str, tuple[Role, ...]] = {
     "GetShardSummary": _DATA_NODES,
     "LogPing": _DATA_NODES,
     "PutBlob": ("worker", "sequencer", "api", "history", "whatif"),
-    "ReadAuditBlobs": ("api",),
+    "ReadAuditBlobs": ("api", "sequencer"),
     # Served by log nodes: ingest.
     "AreaEntry": ("log",),
     "BackfillAreas": (),
@@ -121,10 +121,10 @@ SENDER_ROLES: dict[str, tuple[Role, ...]] = {
     # Served by API nodes.
     "EndSession": ("api",),
     "ListAuditFiles": (),
-    "ListAuditTrails": ("api",),
+    "ListAuditTrails": ("api", "sequencer"),
     "ReadAuditFile": (),
     "ReadAuditRecords": ("api",),
-    "ReadAuditTrail": ("api",),
+    "ReadAuditTrail": ("api", "sequencer"),
     # Served by history nodes.
     "GetHistoryLoad": ("api",),
     "GetPastState": ("api",),
