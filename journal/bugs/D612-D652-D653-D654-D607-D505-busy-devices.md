@@ -14,7 +14,19 @@
 
 The share of 30 s in which seven analog points of lib60870 had a good newest reading, in one run each beside other load. "Before" is from [D651](D651-coarse-backlog-renewed-its-proof.md).
 
-FIGURES
+| Events a second | Times | Deadband | Other | Before | After |
+|---|---|---|---|---|---|
+| 5, 12, 25 | No | Yes | | 90%, 80%, 49% | 100%, 99.8%, 99.3% |
+| 1, 5 | No | Yes | Round trip 0.7 s | 99%, 90% | 98%, 99% |
+| 8 | No | No | Round trip 0.7 s | 82% | 99.7% |
+| 40 | No | No | Cyclic, and in no poll | 31% | 35% |
+| 40 | No | No | Coarse steps | 81% | 80% |
+| 40 | Yes | Yes | Round trip 0.1 s; a clock 0.5 s behind; whole seconds | 95%; 77%; 58% | 99%; 100%; 83%* |
+| 8 | Yes | Yes | Round trip 0.7 s | 61% | 70%*; 0.5.0 had 72% |
+| 40 | Yes | No | No termination; the breakers | 0% | 100% |
+
+\* An event was still compared with a poll that had not been stored. That was corrected after this run.
+A second run, at a load average of 90, says nothing about the rules: 0.5.0 had 0 to 89% in it, and this code 0 to 90%, mostly less.
 
 **The simulation** now keeps a device's queued answers across connections. Of 100 new IEC 104 schedules, the old code failed 2, and the new code none. One of the two was traced, so both are now regression tests.
 
