@@ -1,7 +1,9 @@
 """A real replica's summaries of watched readings, from its recent entries and from the log."""
 
+import asyncio
 import itertools
 import random
+import threading
 
 import pytest
 
@@ -11,11 +13,12 @@ from gridtwin.model.sensors import Quality
 from gridtwin.telemetry.crew_reports.client import is_known_superset
 from gridtwin.telemetry.crew_reports.core import Cursor, ReadingKind
 from gridtwin.telemetry.crew_reports.messages import SummaryRequest
-from gridtwin.telemetry.crew_reports.service import SummaryService
+from gridtwin.telemetry.crew_reports.service import MAX_RUNNING_SCANS, SummaryService
 from gridtwin.telemetry.crew_reports.spans import MAX_SPAN_COUNT, merge_spans, subtract_spans
 from gridtwin.telemetry.crew_reports.summaries import MAX_SPANS_PER_GROUP
 from gridtwin.telemetry.crew_reports.watches import WIRE_INDEX_BITS
 from tests.log.harness import LogCluster, wait_until
+from tests.polling import TIMEOUT_S
 from tests.telemetry.support import CLOSED, NOW_US, OPEN, create_payload, get_gateway, get_time_us, get_wire_index
 
 ANALOG_GROUP, STATUS_GROUP = 0, 1
@@ -135,3 +138,26 @@ def test_spans_lose_no_time_in_a_union_and_exactly_the_removed_ones_in_a_differe
     assert len(merged) <= MAX_SPAN_COUNT
     assert list_times(merged) >= list_times(added)
     assert list_times(subtract_spans(merged, removed)) == list_times(merged) - list_times(removed)
+
+
+async def test_paced_scans_of_past_states_do_not_delay_a_live_summary(node):
+    cursor, _ = await node.summarize(Cursor(b"", get_time_us(-1)), 0)
+    await node.append_readings(("v-far", 0.5, 1.0))
+    node.restart_service()
+    is_released, paced_scans = threading.Event(), []
+
+    def pace_entries(entries):
+        paced_scans.append(entries)
+        is_released.wait()
+        return entries
+
+    node.service._pace_entries, cut = pace_entries, node.replica.get_cut()
+    tasks = [asyncio.create_task(node.summarize(cursor, 1, cut, True)) for _ in range(MAX_RUNNING_SCANS)]
+    try:
+        await wait_until(lambda: len(paced_scans) == MAX_RUNNING_SCANS)
+        scan_count = node.scan_count
+        assert (await asyncio.wait_for(node.summarize(cursor, 1), TIMEOUT_S))[1]
+        assert node.scan_count == scan_count + 1
+    finally:
+        is_released.set()
+        await asyncio.gather(*tasks)

@@ -36,7 +36,7 @@ from gridtwin.model.system import System
 from gridtwin.runtime.process import release_freed_memory
 from gridtwin.telemetry.layout import STATUS_LOOKBACK_US
 from gridtwin.topology.reduction import ReductionCache
-from gridtwin.versions.codec import Keyframe, encode_delta, encode_keyframe
+from gridtwin.versions.codec import Keyframe, decode_states, encode_delta, encode_keyframe
 
 VERSION_OFFSETS_US = (0, -1_200_000, -3_600_000, 1_200_000, 3_600_000)
 """A past state uses the newest versions whose as-of times are at most these offsets from its time. The first is its
@@ -54,6 +54,8 @@ SETTING_RESOLUTION_US = 150_000
 """Derived: half of the time over which the reports of one event spread."""
 MAX_EARLIER_FRAME_COUNT = 40
 """Each takes a scan of the log. That dates five changes of settings under scans of 60 s."""
+MIN_LARGE_BUS_COUNT = 5_000
+"""An estimate of this size needs the memory of the node's caches."""
 SOLVE_COUNT = 800
 SOLVES_PER_REQUIRED_BUS = 0.15
 """Fitted: the solves, of about 0.3 ms, of one past state's searches. An area whose search has not ended by then has no
@@ -70,6 +72,21 @@ class Version:
     """Of the whole grid."""
     checkpoints: Sequence[bytes] = ()
     """Of each area. A version of release 0.3.0 or earlier has empty ones."""
+
+
+@dataclass(frozen=True)
+class EncodedVersion:
+    """A version that stays encoded: decoded, one of 380,000 switches takes 62 MB, and a past state reads five."""
+
+    as_of_us: int
+    keyframes: Sequence[tuple[Keyframe, bytes]]
+    """Decoded and encoded. A past state's answer reuses its base's, since each takes five times as long as a delta."""
+    deltas: Sequence[bytes]
+    checkpoints: Sequence[bytes]
+
+    def decode_grid(self) -> Version:
+        state = decode_states([keyframe for keyframe, _ in self.keyframes], self.deltas)
+        return Version(self.as_of_us, state, self.checkpoints)
 
 
 class EstimatorCache:
@@ -108,6 +125,9 @@ class PastEstimate:
 
     Without such a version, every bus with a reading is estimated. The result depends only on the arguments.
     """
+
+    _is_system_constant = True
+    """Whether the next query is likely to estimate the same system."""
 
     def __init__(
         self,
@@ -169,6 +189,10 @@ class PastEstimate:
     def areas(self) -> list[int]:
         """The areas of which a part is estimated."""
         return self._excerpt.areas
+
+    @property
+    def is_large(self) -> bool:
+        return len(self._excerpt.buses) >= MIN_LARGE_BUS_COUNT
 
     def list_missing_times(self, earlier_frames: EarlierFrames) -> list[int]:
         """Return the other times at which the frames of `areas` are needed. Call it again until there are none.
@@ -232,13 +256,17 @@ class PastEstimate:
         """Whether the base knew too little of the grid to supply them, as during an outage."""
         return bool(np.isfinite(self._base.state.buses["sigma"][:, 0]).mean() < 0.5)
 
-    def compute_state(self, earlier_frames: EarlierFrames, latest: Version | None = None) -> State:
+    def _convert_version(self, version: Version | EncodedVersion) -> Version:
+        return version.decode_grid() if isinstance(version, EncodedVersion) else version
+
+    def compute_state(self, earlier_frames: EarlierFrames, latest: Version | EncodedVersion | None = None) -> State:
         """Return the whole grid's state.
 
         Args:
             earlier_frames: Those of `areas` at each of `list_missing_times`. They show steps and repeats.
             latest: Another version, if `needs_lag_variances`.
         """
+        latest = latest and self._convert_version(latest)
         state, is_revised, is_examined = self._revise_base(earlier_frames, latest)
         is_obsolete = self._dilate_buses(self._is_changed & ~is_revised)
         is_obsolete |= self.time_us - self._base.as_of_us > MAX_RECENT_BASE_AGE_US
@@ -305,10 +333,14 @@ class PastEstimate:
         `start` has the time of `whole_frames`, and a state of the excerpt.
         """
         excerpt, system, base = self._excerpt, self._excerpt.system, start.state
-        estimator = self._cache.get_estimator(system) if excerpt.is_whole else Estimator(system, is_exact=False)
+        is_cached = excerpt.is_whole and (self._is_system_constant or not self.is_large)
+        if self.is_large and not is_cached:
+            self._cache.clear()
+        estimator = self._cache.get_estimator(system) if is_cached else Estimator(system, is_exact=False)
         estimator.max_offline_solve_count = SOLVE_COUNT + SOLVES_PER_REQUIRED_BUS * int(self._is_required.sum())
         for area, state in enumerate(split_state(system, base)):
             estimator.get_area(area).load_start(state)
+            estimator.get_area(area).solver.keeps_unused_structures = is_cached or not self.is_large
         earlier_frames = {
             time_us: excerpt.select_frames(item)
             for time_us, item in sorted(earlier_frames.items())
@@ -326,6 +358,11 @@ class PastEstimate:
         has_failed = np.isin(np.arange(len(frames)), estimator.unexplained_areas).repeat(
             np.diff(system.partition.bus_start)
         )
+        for _ in () if is_cached else estimator.release_areas():
+            pass
+        if self.is_large and not is_cached:
+            del estimator
+            release_freed_memory()
         is_branch_failed = (
             has_failed[system.grid.branches.from_bus_index] | has_failed[system.grid.branches.to_bus_index]
         )
@@ -376,7 +413,7 @@ def encode_areas(system: System, whole: State, keyframes: Sequence[tuple[Keyfram
     for area, state in enumerate(split_state(system, whole)):
         keyframe, data = keyframes[area] if keyframes else encode_keyframe(state, system.grid.base_mva, is_sparse)
         answer.keyframes.append(data)
-        answer.deltas.append(encode_delta(keyframe, state))
+        answer.deltas.append(encode_delta(replace(keyframe), state))  # The copy's plan is freed at once.
     return answer
 
 

@@ -158,6 +158,8 @@ class Innovations:
         is_found, is_brief = find_unheard_buses(self._base), self._is_operated & bool(versions.later)
         if adjacent := [*versions.earlier[:1], *versions.later[:1]]:
             is_found &= np.any([find_unheard_buses(version) for version in adjacent], axis=0)
+        # A silent gateway's switches expire before its other readings, which `base` then had and could not use.
+        is_found &= ~(self._is_behind & (self._base.energized["reason"] == Reason.TOPOLOGY_UNKNOWN))
         for version in versions.later:
             is_brief &= self.reports["sensor_position"] != version.breakers["last_report_position"]
         return is_found | self._mark_buses(self._breaker_bus[is_brief])

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
-from gridtwin.history.estimator import PastEstimate, Version
+from gridtwin.history.estimator import EncodedVersion, PastEstimate, Version
 from gridtwin.model.frame import Frame
 from gridtwin.model.state import State
 
@@ -32,7 +32,7 @@ class PastStateProcedure:
                 yield (request := FrameRequest(time_us, estimate.areas))
                 self._earlier_frames[time_us] = request.frames
 
-    def compute_state(self, latest: Version | None) -> State:
+    def compute_state(self, latest: Version | EncodedVersion | None) -> State:
         """Call this after the last request. `latest`, the queried version, may be None unless `needs_lag_variances`."""
         return self._estimate.compute_state(
             self._earlier_frames, latest if self._estimate.needs_lag_variances else None

@@ -1,55 +1,53 @@
 """Past states of a node-breaker system, which are computed on its reduced system like live ones."""
 
-from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import replace
 
 import numpy as np
 
+from gridtwin.arrays import BoolArray, ByteArray, IndexArray
+from gridtwin.history.contracted_versions import ContractedVersions, contract_version
 from gridtwin.history.estimator import (
     EarlierFrames,
+    EncodedVersion,
     EstimatorCache,
     PastEstimate,
     Version,
     restore_old_reports,
     split_state,
 )
-from gridtwin.model.frame import Frame
+from gridtwin.model.frame import Evidence, Frame
 from gridtwin.model.sensors import MAX_READING_AGE_US
-from gridtwin.model.state import State, concatenate_states
+from gridtwin.model.state import Label, State, allocate_state, concatenate_records
 from gridtwin.model.system import System
-from gridtwin.topology.groups import has_topology
+from gridtwin.topology.groups import SwitchGroups, has_topology
 from gridtwin.topology.injections import InjectionMemory
 from gridtwin.topology.layout import Need
-from gridtwin.versions.codec import Keyframe, decode_states
+from gridtwin.topology.positions import get_tables
 
-DECODED_AREA_COUNT = 6
-"""At a time. Their state stays in the processor's cache, and the next ones reuse its memory."""
+MAX_EXPANDED_NODE_COUNT = 40_000
+"""In one past state. Further groups stay compact, and what that form cannot describe is unknown."""
+MAX_OUTAGE_NODE_COUNT = 4_000
+"""The same if the base knows under half of the grid. All of it may then be estimated, with 15 kB for each such node."""
 
-
-@dataclass(frozen=True)
-class EncodedVersion:
-    """A version that stays encoded: decoded, one of 380,000 switches takes 62 MB, and a past state reads five."""
-
-    as_of_us: int
-    keyframes: Sequence[tuple[Keyframe, bytes]]
-    """Decoded and encoded. A past state's answer reuses its base's, since each takes five times as long as a delta."""
-    deltas: Sequence[bytes]
-    checkpoints: Sequence[bytes]
-
-    def decode_areas(self, areas: range) -> State:
-        return decode_states([self.keyframes[area][0] for area in areas], self.deltas[areas.start : areas.stop])
-
-    def decode_grid(self) -> Version:
-        return Version(self.as_of_us, self.decode_areas(range(len(self.deltas))), self.checkpoints)
+PreparedVersions = ContractedVersions | Sequence[Version | None]
 
 
-def _generate_states(system: System, version: Version | EncodedVersion) -> Iterator[tuple[range, State]]:
-    areas = range(system.partition.area_count)
-    if isinstance(version, Version):
-        yield areas, version.state
-        return
-    for start in areas[::DECODED_AREA_COUNT]:
-        yield (block := areas[start : start + DECODED_AREA_COUNT]), version.decode_areas(block)
+def _omit_statuses(system: System, frames: Mapping[int, Frame], breakers: IndexArray) -> Mapping[int, Frame]:
+    """Return `frames` in which the statuses and crew reports of `breakers` are no evidence."""
+    starts, result = system.partition.breaker_start, dict(frames)
+    areas = np.searchsorted(starts, breakers, side="right") - 1
+    for area in result.keys() & set(areas.tolist()):
+        reports = frames[area].breakers.copy()
+        reports["evidence"][breakers[areas == area] - starts[area]] = Evidence.EXPIRED
+        result[area] = replace(frames[area], breakers=reports)
+    return result
+
+
+def _select_groups(groups: SwitchGroups, needs: ByteArray, max_node_count: int) -> BoolArray:
+    rows, is_selected = np.flatnonzero(needs >= Need.USEFUL), groups.is_irreducible.copy()
+    is_selected[groups.limit_expansion(rows, needs[rows], max_node_count)] = True
+    return is_selected
 
 
 class ReducedPastEstimate(PastEstimate):
@@ -58,46 +56,46 @@ class ReducedPastEstimate(PastEstimate):
     A group is expanded if its frame needs that, or if any of the versions shows it split, doubted or crew-reported.
     """
 
+    _is_system_constant = False
+
     def __init__(
         self,
         system: System,
         time_us: int,
         frames: Mapping[int, Frame],
-        versions: Sequence[Version | EncodedVersion | None],
-        cache: EstimatorCache | None = None,
+        versions: ContractedVersions,
+        cache: EstimatorCache,
     ) -> None:
-        base = versions[0].decode_grid() if isinstance(versions[0], EncodedVersion) else versions[0]
-        cache, versions = cache or EstimatorCache(), [base, *versions[1:]]
-        if base is not None and time_us - base.as_of_us > MAX_READING_AGE_US:
-            base = None
-        self._whole_frames = frames = frames if base is None else restore_old_reports(system, frames, base, time_us)
-        compact = cache.reductions.get_reduction(system)
+        compact, base = cache.reductions.get_reduction(system), versions.base
+        groups, self._base_areas = compact.groups, {}
+        self._injections, max_node_count = np.zeros_like(versions.memory.records), MAX_OUTAGE_NODE_COUNT
+        if base is not None and time_us - base.as_of_us <= MAX_READING_AGE_US:
+            frames = restore_old_reports(system, frames, base, time_us)
+            self._base_areas = dict(enumerate(split_state(system, base.state)))
+            self._injections = versions.memory.records
+            if (base.state.energized["label"] != Label.UNKNOWN).mean() >= 0.5:
+                max_node_count = MAX_EXPANDED_NODE_COUNT
         self._needs = needs = np.zeros(len(compact.is_expanded), np.uint8)
         for area, frame in frames.items():
             compact.reduce_frame(area, frame, needs)
-        for version in filter(None, versions):
-            for areas, state in _generate_states(system, version):
-                compact.list_published_needs(areas, state, needs)
-        self._reduction = reduction = cache.reductions.get_reduction(system, needs >= Need.USEFUL)
-        self._base_states = {} if base is None else dict(enumerate(split_state(system, base.state)))
-        self._base_checkpoints = {} if base is None else dict(enumerate(base.checkpoints))
+        is_expanded = _select_groups(groups, np.maximum(needs, versions.needs), max_node_count)
+        self._reduction = reduction = cache.reductions.get_reduction(system, is_expanded)
+        is_omitted = (versions.needs > 0) & ~is_expanded
+        self._omitted_breakers = groups.switch_breaker[is_omitted[groups.switch_group]]
+        """The compact form would trust the statuses that the versions have doubted."""
+        self._whole_frames = _omit_statuses(system, frames, self._omitted_breakers)
         self._reduced_frames: dict[int, Mapping[int, Frame]] = {}
-        reduced_versions = [self._contract_version(version) for version in versions]
+        reduced_versions = versions.complete_versions(reduction)
         super().__init__(reduction.system, time_us, self._reduce_frames(frames), reduced_versions, cache)
 
     def _reduce_frames(self, frames: Mapping[int, Frame]) -> dict[int, Frame]:
+        frames = _omit_statuses(self._reduction.groups.system, frames, self._omitted_breakers)
         return {area: self._reduction.reduce_frame(area, frame, self._needs) for area, frame in frames.items()}
 
     def _reduce_earlier_frames(self, earlier_frames: EarlierFrames) -> EarlierFrames:
         for time_us in earlier_frames.keys() - self._reduced_frames.keys():
             self._reduced_frames[time_us] = self._reduce_frames(earlier_frames[time_us])
         return {time_us: self._reduced_frames[time_us] for time_us in earlier_frames}
-
-    def _contract_version(self, version: Version | EncodedVersion | None) -> Version | None:
-        if version is None:
-            return None
-        states = [self._reduction.contract_state(*item) for item in _generate_states(self._reduction.system, version)]
-        return Version(version.as_of_us, concatenate_states(states), version.checkpoints)
 
     def add_base_frames(self, base_frames: Mapping[int, Frame]) -> None:
         super().add_base_frames(self._reduce_frames(base_frames))
@@ -108,27 +106,48 @@ class ReducedPastEstimate(PastEstimate):
     def list_missing_times(self, earlier_frames: EarlierFrames) -> list[int]:
         return super().list_missing_times(self._reduce_earlier_frames(earlier_frames))
 
-    def compute_state(self, earlier_frames: EarlierFrames, latest: Version | None = None) -> State:
-        reduced = super().compute_state(self._reduce_earlier_frames(earlier_frames), self._contract_version(latest))
-        reduction, states = self._reduction, {}
-        memory, outages = InjectionMemory(reduction.groups), reduction.groups.outages
-        for area, part in enumerate(split_state(reduction.system, reduced)):
-            frame, base = self._whole_frames.get(area), self._base_states.get(area)
-            memory.load_area(area, base, self._base_checkpoints.get(area, b""))
-            states[area] = reduction.expand_state(area, part, frame, self.time_us, self._needs, memory, base)
+    def _convert_version(self, version: Version | EncodedVersion) -> Version:
+        return contract_version(self._reduction, version)
+
+    def compute_state(self, earlier_frames: EarlierFrames, latest: Version | EncodedVersion | None = None) -> State:
+        reduced = super().compute_state(self._reduce_earlier_frames(earlier_frames), latest)
+        reduction, system, states = self._reduction, self._reduction.groups.system, {}
+        memory = InjectionMemory(reduction.groups)
+        memory.records[:] = self._injections
+        whole = allocate_state(len(system.grid.buses), len(system.grid.branches), len(system.breakers))
+        parts = zip(split_state(reduction.system, reduced), split_state(system, whole), strict=True)
+        for area, (part, view) in enumerate(parts):
+            frame, base = self._whole_frames.get(area), self._base_areas.get(area)
+            state = reduction.expand_state(area, part, frame, self.time_us, self._needs, memory, base)
+            for source, target in zip(get_tables(state), get_tables(view), strict=True):
+                target.view(np.uint8)[:] = source.view(np.uint8)  # NumPy would copy field by field.
+            states[area] = replace(view, rejections=state.rejections, settings=state.settings)
+        outages = reduction.groups.outages
         outages.withhold_unproven_outages(states, outages.find_regions(states, self._whole_frames))
-        return concatenate_states(list(states.values()))
+        rejections = concatenate_records([state.rejections for state in states.values()])
+        settings = concatenate_records([state.settings for state in states.values()])
+        return replace(whole, rejections=rejections, settings=settings)
+
+
+def prepare_versions(
+    system: System, versions: Sequence[Version | EncodedVersion | None], cache: EstimatorCache
+) -> PreparedVersions:
+    """Do the part of `create_past_estimate` that needs no frames."""
+    if has_topology(system):
+        return ContractedVersions(cache.reductions.get_reduction(system), versions)
+    return [item.decode_grid() if isinstance(item, EncodedVersion) else item for item in versions]
 
 
 def create_past_estimate(
     system: System,
     time_us: int,
     frames: Mapping[int, Frame],
-    versions: Sequence[Version | EncodedVersion | None],
+    versions: Sequence[Version | EncodedVersion | None] | ContractedVersions,
     cache: EstimatorCache | None = None,
 ) -> PastEstimate:
-    """Return the kind of past estimate that `system` needs."""
-    if has_topology(system):
-        return ReducedPastEstimate(system, time_us, frames, versions, cache)
-    decoded = [item.decode_grid() if isinstance(item, EncodedVersion) else item for item in versions]
-    return PastEstimate(system, time_us, frames, decoded, cache)
+    """Return the kind of past estimate that `system` needs. `versions` may be a result of `prepare_versions`."""
+    cache = cache or EstimatorCache()
+    prepared = versions if isinstance(versions, ContractedVersions) else prepare_versions(system, versions, cache)
+    if isinstance(prepared, ContractedVersions):
+        return ReducedPastEstimate(system, time_us, frames, prepared, cache)
+    return PastEstimate(system, time_us, frames, prepared, cache)

@@ -123,15 +123,21 @@ class State:
     """SETTING_DTYPE, sorted by (area, kind, element): the settings that have a sensor or differ from the model."""
 
 
-def create_unknown_state(bus_count: int, branch_count: int, breaker_count: int) -> State:
-    """Return a state in which every value is unknown for the reason NO_FRAME."""
+def allocate_state(bus_count: int, branch_count: int, breaker_count: int) -> State:
+    """Return a state whose bytes are 0, for the caller to fill."""
     buses = np.zeros((bus_count, len(BUS_COLUMNS)), ANALOG_DTYPE)
     branches = np.zeros((branch_count, len(BRANCH_COLUMNS)), ANALOG_DTYPE)
-    for table in (buses, branches):
-        table["value"] = table["sigma"] = np.nan
     breakers = np.zeros(breaker_count, BREAKER_DTYPE)
-    breakers["evidence_age_us"] = NO_AGE_US
     return State(buses, np.zeros(bus_count, ENERGIZED_DTYPE), branches, breakers, np.zeros(0, REJECTION_DTYPE))
+
+
+def create_unknown_state(bus_count: int, branch_count: int, breaker_count: int) -> State:
+    """Return a state in which every value is unknown for the reason NO_FRAME."""
+    state = allocate_state(bus_count, branch_count, breaker_count)
+    for table in (state.buses, state.branches):
+        table["value"] = table["sigma"] = np.nan
+    state.breakers["evidence_age_us"] = NO_AGE_US
+    return state
 
 
 def create_unknown_area_state(partition: Partition, area: int) -> State:

@@ -401,7 +401,7 @@ class TopologyEstimator:
     def _hand_over(self, area: int, checkpoint: bytes) -> None:
         _, reduction, estimator = self._active
         state = self._states.get(area)
-        start = None if state is None else reduction.contract_state(range(area, area + 1), state)
+        start = None if state is None else reduction.contract_state(area, state)
         estimator.adopt(area, start, checkpoint)
 
     def _discard_candidate(self) -> None:

@@ -1,6 +1,6 @@
 """Finds the groups of a system and their compact form, from the model alone."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,7 +13,7 @@ from gridtwin.model.grid import find_shunt_buses, find_source_buses, get_end_bus
 from gridtwin.model.sensors import ELEMENT_TYPES, SensorKind
 from gridtwin.model.state import Reason, State
 from gridtwin.model.system import System
-from gridtwin.model.tables import compute_group_starts
+from gridtwin.model.tables import compute_group_starts, select_rows
 from gridtwin.topology import layout
 from gridtwin.topology.graph import (
     SwitchGraph,
@@ -83,7 +83,9 @@ class SwitchGroups(SwitchGraph):
     def _index_sensors(self) -> None:
         """Derive what every reduction needs of the sensors."""
         system, sensors, grid = self.system, self.system.sensors, self.system.grid
-        self.keys = get_keys(system)
+        keys, no_rows = get_keys(system), np.zeros(0, np.int32)
+        self.keys = replace(keys, wire_index=no_rows, branches=select_rows(keys.branches, no_rows))
+        """Without the tables that no estimator reads."""
         self.undeclared_columns = [
             name for name in ("scan_period_s", "deadband") if is_undeclared(getattr(sensors, name))
         ]

@@ -155,7 +155,7 @@ def _reduce_sensors(
 
 
 def reduce_system(groups: SwitchGroups, is_expanded: BoolArray) -> ReducedSystem:
-    """The result has the areas, gateways and permanent keys of `groups.system`, but no names."""
+    """The result has the areas, gateways and permanent keys of `groups.system`, but no names or wire indices."""
     whole, grid, is_compact = groups.system, groups.system.grid, ~is_expanded
     buses, bus_map, bus_index, section_bus = _reduce_buses(groups, is_compact)
     branches, branch_map, terminal_branch = _reduce_branches(groups, is_compact, bus_index, section_bus)
@@ -176,10 +176,10 @@ def reduce_system(groups: SwitchGroups, is_expanded: BoolArray) -> ReducedSystem
     is_coupler = (terminal_branch >= 0) & (groups.bays.kind == layout.SATELLITE)
     satellite_id = grid.buses.id[groups.bays.bus[is_coupler]]
     branch_key[terminal_branch[is_coupler]] = _COUPLER_KEY_START + satellite_id % _COUPLER_KEY_START
-    sensor_key, wire_index = keys.sensor_key.take(sensor_map.sources), keys.wire_index.take(sensor_map.sources)
+    sensor_key = sensor_map.sources if whole.keys is None else keys.sensor_key.take(sensor_map.sources)
     system = replace(
         system,
-        keys=replace(keys, sensor_key=sensor_key, wire_index=wire_index, branch_key=branch_key),
+        keys=replace(keys, sensor_key=sensor_key, branch_key=branch_key),
         content_hash=hashlib.sha256(whole.content_hash.encode() + is_expanded.tobytes()).hexdigest()[:32],
     )
     return ReducedSystem(system, bus_map, branch_map, sensor_map, bus_index, section_bus, terminal_branch)

@@ -1,7 +1,5 @@
 """Converts frames and states between a system and its reduced form."""
 
-import itertools
-from collections.abc import Iterator
 from dataclasses import replace
 
 import numpy as np
@@ -24,7 +22,6 @@ from gridtwin.model.state import (
     ValueFlag,
     concatenate_records,
     create_unknown_area_state,
-    create_unknown_state,
 )
 from gridtwin.model.system import System
 from gridtwin.model.tables import find_rows
@@ -37,15 +34,6 @@ from gridtwin.topology.reduced_system import RowMap, reduce_system
 from gridtwin.topology.warmup import warm_up_kernels
 
 _NO_ROWS = np.zeros(0, REJECTION_DTYPE)
-
-
-def split_tables(system: System, state: State, areas: range) -> Iterator[StateTables]:
-    """Yield a view of each of `areas`, which `state` holds."""
-    partition, (buses, energized, branches, breakers) = system.partition, get_tables(state)
-    starts = np.column_stack([partition.bus_start, partition.branch_start, partition.breaker_start])
-    for start, stop in itertools.pairwise((starts[areas.start : areas.stop + 1] - starts[areas.start]).tolist()):
-        bus_rows, branch_rows, breaker_rows = map(slice, start, stop)
-        yield StateTables(buses[bus_rows], energized[bus_rows], branches[branch_rows], breakers[breaker_rows])
 
 
 class Reduction:
@@ -237,26 +225,30 @@ class Reduction:
         needs[group[group >= 0]] = np.maximum(needs[group[group >= 0]], layout.Need.SUSPECT)
         return settings
 
-    def list_published_needs(self, areas: range, state: State, needs: ByteArray) -> None:
-        """Raise to REQUIRED the `needs` of the groups that must be expanded to describe `state`, which has `areas`."""
-        starts = self.groups.group_start
-        for area, tables in zip(areas, split_tables(self.groups.system, state, areas), strict=True):
-            contraction.list_published_needs(self._areas[area], self._scratch, tables, needs[starts[area] :])
+    def list_published_needs(self, area: int, state: State, needs: ByteArray) -> None:
+        """Raise to REQUIRED the `needs` of the groups that must be expanded to describe the area's `state`."""
+        area_needs = needs[self.groups.group_start[area] :]
+        contraction.list_published_needs(self._areas[area], self._scratch, get_tables(state), area_needs)
 
-    def contract_state(self, areas: range, state: State) -> State:
-        """Return a published `state`, which holds `areas`, in the rows of the reduced system."""
-        partition, reduced = self.system.partition, self._reduced
-        starts = partition.bus_start, partition.branch_start, partition.breaker_start
-        result = create_unknown_state(*(int(start[areas.stop] - start[areas.start]) for start in starts))
-        sources, targets = split_tables(self.groups.system, state, areas), split_tables(self.system, result, areas)
-        for area, source, target in zip(areas, sources, targets, strict=True):
-            reports = (np.empty(len(tables.breakers), BREAKER_EVIDENCE_DTYPE) for tables in (source, target))
-            contraction.contract_state(self._areas[area], self._scratch, source, target, *reports)
-        settings, element_type = state.settings.copy(), SETTING_ELEMENT_TYPES[state.settings["kind"]]
+    def contract_tables(self, area: int, state: State) -> State:
+        """Like `contract_state`, but without rejections and settings. Only the area's own expansions affect it."""
+        result = create_unknown_area_state(self.system.partition, area)
+        reports = (np.empty(len(item.breakers), BREAKER_EVIDENCE_DTYPE) for item in (state, result))
+        contraction.contract_state(self._areas[area], self._scratch, get_tables(state), get_tables(result), *reports)
+        return result
+
+    def contract_lists(self, contracted: State, state: State) -> State:
+        """Return `contracted` with the rejections and settings of `state`, in the rows of the reduced system."""
+        reduced, settings = self._reduced, state.settings.copy()
+        element_type = SETTING_ELEMENT_TYPES[settings["kind"]]
         for table, rows in ((ElementType.BUS, reduced.bus_index), (ElementType.BRANCH, reduced.branches.targets)):
             settings["element_index"][element_type == table] = rows[settings["element_index"][element_type == table]]
         rejections = _move_sensors(state.rejections, reduced.sensors.targets)
-        return replace(result, rejections=rejections, settings=settings[settings["element_index"] >= 0])
+        return replace(contracted, rejections=rejections, settings=settings[settings["element_index"] >= 0])
+
+    def contract_state(self, area: int, state: State) -> State:
+        """Return the area's published `state` in the rows of the reduced system."""
+        return self.contract_lists(self.contract_tables(area, state), state)
 
 
 class ReductionCache:
@@ -265,6 +257,9 @@ class ReductionCache:
     def __init__(self) -> None:
         self._compact: Reduction | None = None
         self._latest: Reduction | None = None
+
+    def discard_latest(self) -> None:
+        self._latest = None
 
     def get_reduction(self, system: System, is_expanded: BoolArray | None = None) -> Reduction:
         if self._compact is None or self._compact.groups.system.content_hash != system.content_hash:

@@ -103,6 +103,7 @@ class Screening:
             self.scores[:] = np.where(misfits > MAX_TRUSTED_SIGMAS, np.minimum(misfits, 1e6), 0.0)
             self.scores[1 : 2 * tables.own_count : 2][self._is_implausible] = max(self.scores.max(), MAX_TRUSTED_SIGMAS)
             self.score = float(self.scores.max())
+        del self._structure  # The cache may evict it.
         return is_analyzed
 
     def _score_runaway_buses(self) -> bool:

@@ -37,7 +37,7 @@ class SummaryService:
         self._pace_entries = pace_entries
         self._recent = RecentEntries(get_time_us())
         self._scratch = create_scratch()
-        self._semaphores = {is_long: asyncio.Semaphore(MAX_RUNNING_SCANS) for is_long in (False, True)}
+        self._semaphores = {is_paced: asyncio.Semaphore(MAX_RUNNING_SCANS) for is_paced in (False, True)}
 
     def add_entry(self, entry: Entry) -> None:
         self._recent.add_entry(entry, self._get_time_us())
@@ -76,17 +76,18 @@ class SummaryService:
         self, request: SummaryRequest, start_counts: Mapping[int, int] | None, cut: bytes
     ) -> ReadingSummary:
         areas = self._find_areas({address >> WIRE_INDEX_BITS for address in request.addresses})
-        is_long, is_cancelled = request.as_of_us - request.start.as_of_us > MAX_SHORT_SCAN_US, False
+        # A paced scan takes long, so it must not hold a slot that a live summary needs.
+        is_paced, is_cancelled = request.is_past or request.as_of_us - request.start.as_of_us > MAX_SHORT_SCAN_US, False
 
         def list_spans() -> list[tuple[int, int, int, int]]:
             entries = self._scan_entries(request, start_counts, cut, areas)
             builder = SummaryBuilder(request)
             entries = itertools.takewhile(lambda _: not is_cancelled, entries)
-            builder.add_entries(self._pace_entries(entries) if is_long or request.is_past else entries, start_counts)
+            builder.add_entries(self._pace_entries(entries) if is_paced else entries, start_counts)
             return builder.list_spans()
 
         try:
-            async with self._semaphores[is_long]:
+            async with self._semaphores[is_paced]:
                 return ReadingSummary(cut, await asyncio.to_thread(list_spans))
         except OSError as error:
             raise UnavailableError(f"the readings since as_of_us={request.start.as_of_us} are unreadable") from error
