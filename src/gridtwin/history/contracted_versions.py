@@ -36,7 +36,7 @@ class ContractedVersions:
     def __init__(self, compact: Reduction, versions: Sequence[Version | EncodedVersion | None]) -> None:
         """`compact` has no expanded group. The first of `versions` is the base."""
         groups, self._compact = compact.groups, compact
-        self._items = [version and _Contraction(version, compact) for version in versions]
+        self._items = [None if version is None else _Contraction(version, compact) for version in versions]
         self.needs = np.zeros(len(compact.is_expanded), np.uint8)
         """REQUIRED for each group that any version shows split, doubted or crew-reported."""
         self.memory, base, base_areas = InjectionMemory(groups), self._items[0], []
@@ -52,7 +52,7 @@ class ContractedVersions:
                 checkpoints = base.version.checkpoints
                 self.memory.load_area(area, states[base], checkpoints[area] if checkpoints else b"")
                 base_areas.append(replace(states[base], buses=_EMPTY.buses, branches=_EMPTY.branches))
-        self.base = base and Version(base.version.as_of_us, concatenate_states(base_areas))
+        self.base = None if base is None else Version(base.version.as_of_us, concatenate_states(base_areas))
         """In the whole system's rows, but without the analog values."""
 
     def complete_versions(self, reduction: Reduction) -> list[Version | None]:

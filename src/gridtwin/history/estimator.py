@@ -266,8 +266,8 @@ class PastEstimate:
             earlier_frames: Those of `areas` at each of `list_missing_times`. They show steps and repeats.
             latest: Another version, if `needs_lag_variances`.
         """
-        latest = latest and self._convert_version(latest)
-        state, is_revised, is_examined = self._revise_base(earlier_frames, latest)
+        converted = None if latest is None else self._convert_version(latest)
+        state, is_revised, is_examined = self._revise_base(earlier_frames, converted)
         is_obsolete = self._dilate_buses(self._is_changed & ~is_revised)
         is_obsolete |= self.time_us - self._base.as_of_us > MAX_RECENT_BASE_AGE_US
         is_obsolete &= ~is_revised
@@ -275,7 +275,7 @@ class PastEstimate:
         is_exempt, is_consistent = is_revised & self._is_near_unseen, is_revised & ~self._dilate_buses(is_unconfirmed)
         surroundings = self._surroundings
         if self._are_versions_revised and earlier_frames:
-            states = [self._revise_version(item, earlier_frames, latest) for item in self._versions.values()]
+            states = [self._revise_version(item, earlier_frames, converted) for item in self._versions.values()]
             surroundings, is_exempt[:] = self._create_surroundings(states), False
         cells, quantities = self._cache.get_cell_index(self._system), self._innovations.quantities
         readings = np.append(quantities["value"], np.nan)[cells.cell_rows].reshape(-1, CELLS_PER_ELEMENT)
