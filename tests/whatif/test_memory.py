@@ -64,3 +64,23 @@ async def test_preempted_child_ends_and_its_job_runs_afterwards(tmp_path, monkey
         assert int(await asyncio.wait_for(task, TIMEOUT_S)) == process.pid != first_pid
     finally:
         process.stop()
+
+
+async def test_child_that_fits_the_plan_ends_once_the_measured_memory_exceeds_the_budget(tmp_path, monkeypatch):
+    for name, value in (("RESTART_DELAY_S", 0), ("BUDGET_BYTES", 1 << 50)):
+        monkeypatch.setattr(memory, name, value)
+    process = PreemptibleProcess("test", [sys.executable, "-c", CHILD], TIMEOUT_S)
+    try:
+        first_pid = int(await process.run_job(str(tmp_path)))
+        with process.preempt_child(is_required=False):
+            assert int(await process.run_job(str(tmp_path))) == first_pid
+            monkeypatch.setattr(memory, "BUDGET_BYTES", 0)
+            async with asyncio.timeout(TIMEOUT_S):
+                while process.pid is not None:
+                    await asyncio.sleep(0.01)
+            task = asyncio.create_task(process.run_job(str(tmp_path)))
+            await asyncio.wait([task], timeout=0.05)
+            assert (process.pid, task.done()) == (None, False)
+        assert int(await asyncio.wait_for(task, TIMEOUT_S)) != first_pid
+    finally:
+        process.stop()
