@@ -1,13 +1,25 @@
-"""Converts an area's published state to the rows of the reduced system."""
+"""Converts an area's published state to the rows of the reduced system, and to what a worker remembers."""
 
-from gridtwin.arrays import ByteArray, RecordArray
+import math
+
+from gridtwin.arrays import BoolArray, ByteArray, RecordArray
 from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline
 from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.state import Reason, ValueFlag
 from gridtwin.topology.cells import BREAKER_OPEN, CONTRADICTED, DETERMINED, INFERRED, NO_EVIDENCE, OBSERVED, write_value
 from gridtwin.topology.connectivity import FRESH, OVERRIDE, REQUIRED, classify_bays, get_group
 from gridtwin.topology.frames import copy_kept_reports, report_bays
-from gridtwin.topology.layout import BRANCH_END, CLOSED, OPEN, SATELLITE, UNKNOWN, AreaTables, Group, Scratch
+from gridtwin.topology.layout import (
+    BRANCH_END,
+    CLOSED,
+    OPEN,
+    REMEMBERED_SIGMAS,
+    SATELLITE,
+    UNKNOWN,
+    AreaTables,
+    Group,
+    Scratch,
+)
 from gridtwin.topology.nodes import withhold_voltage
 from gridtwin.topology.positions import StateTables
 from gridtwin.topology.states import copy_kept_rows
@@ -158,3 +170,29 @@ def contract_state(
         report_bays(group, scratch, reports, reduced_reports, not tables.groups[index].is_expanded)
     for row in range(len(reduced.breakers)):
         _apply_report(reduced_reports[row], reduced.breakers[row])
+
+
+@compile_entry
+def derive_injections(
+    groups: RecordArray,
+    nodes: RecordArray,
+    links: RecordArray,
+    switches: RecordArray,
+    terminals: RecordArray,
+    is_zero_injection: BoolArray,
+    state: StateTables,
+    memory: RecordArray,
+) -> None:
+    """Set `power_mw` in `memory`. A terminal without an injection, and with a doubted bay, may have had any before."""
+    for group in groups:
+        for index in range(group.terminal_start, group.terminal_stop):
+            if terminals[index].kind == BRANCH_END:
+                continue
+            node = nodes[group.node_start + terminals[index].node]
+            switch = switches[group.switch_start + links[2 * group.switch_start + node.link_start].switch]
+            voltage, power = state.buses[node.bus, 0], state.buses[node.bus, 2]
+            is_doubted = state.breakers[switch.breaker].reason == CONTRADICTED and not is_zero_injection[node.bus]
+            if abs(power.value) > REMEMBERED_SIGMAS * power.sigma:
+                memory[index].power_mw = abs(power.value)
+            elif is_doubted and power.label != 0 and voltage.label == 0:
+                memory[index].power_mw = math.inf

@@ -4,12 +4,13 @@ import numpy as np
 
 from gridtwin.arrays import RecordArray
 from gridtwin.estimation.checkpoints import Section, encode_section, read_section
-from gridtwin.model.state import BUS_COLUMNS, Reason, SettingKind, State
+from gridtwin.model.state import Reason, SettingKind, State
 from gridtwin.model.tables import find_rows
 from gridtwin.topology import layout
+from gridtwin.topology.contraction import derive_injections
 from gridtwin.topology.frames import DISAGREEMENT_SIGMAS
 from gridtwin.topology.groups import SwitchGroups
-from gridtwin.topology.positions import ENDED_FLOW_FRACTION
+from gridtwin.topology.positions import ENDED_FLOW_FRACTION, get_tables
 
 _STORED_DTYPE = np.dtype([("bus_id", "<i8"), ("ended_at_us", "<i8"), ("power_mw", "<f4")])
 
@@ -62,24 +63,15 @@ class InjectionMemory:
 
     def load_area(self, area: int, state: State | None, checkpoint: bytes) -> None:
         """Continue from a published `state` and its `checkpoint`."""
-        rows = self._list_injections(area)
-        self.records[rows] = 0
-        if state is not None:
-            self.records["power_mw"][rows] = self._derive_injections(area, rows, state)
-        stored = np.frombuffer(read_section(checkpoint, Section.INJECTIONS), _STORED_DTYPE)
-        indices, is_found = find_rows(self._groups.system.grid.buses.id[self._groups.bays.bus[rows]], stored["bus_id"])
-        for name in ("ended_at_us", "power_mw"):
-            self.records[name][rows[indices[is_found]]] = stored[name][is_found]
-
-    def _derive_injections(self, area: int, rows: RecordArray, state: State) -> RecordArray:
-        """A terminal without an injection, and with a doubted bay, may have had any injection before."""
         groups, system = self._groups, self._groups.system
-        bus = groups.bays.bus[rows]
-        cells = state.buses[bus - system.partition.bus_start[area]]
-        power, group = cells[:, BUS_COLUMNS.index("p_injection_mw")], groups.groups[groups.bus_group[bus]]
-        links = groups.nodes["link_start"][group["node_start"] + groups.terminals["node"][rows]]
-        switches = group["switch_start"] + groups.links["switch"][links + 2 * group["switch_start"]]
-        is_doubted = state.breakers["reason"][groups.switches["breaker"][switches]] == Reason.CONTRADICTED
-        is_doubted &= (power["label"] != 0) & (cells["label"][:, 0] == 0) & ~system.grid.buses.is_zero_injection[bus]
-        is_significant = np.abs(power["value"]) > layout.REMEMBERED_SIGMAS * power["sigma"]
-        return np.select([is_significant, is_doubted], [np.abs(power["value"]), np.inf], 0.0)
+        self.records[self._area_rows[area]].view(np.uint8)[:] = 0
+        if state is not None:
+            tables = groups.nodes, groups.links, groups.switches, groups.terminals
+            is_zero_injection = system.grid.buses.is_zero_injection[system.partition.bus_start[area] :]
+            area_groups = groups.groups[groups.group_start[area] : groups.group_start[area + 1]]
+            derive_injections(area_groups, *tables, is_zero_injection, get_tables(state), self.records)
+        if len(stored := np.frombuffer(read_section(checkpoint, Section.INJECTIONS), _STORED_DTYPE)):
+            rows = self._list_injections(area)
+            indices, is_found = find_rows(system.grid.buses.id[groups.bays.bus[rows]], stored["bus_id"])
+            for name in ("ended_at_us", "power_mw"):
+                self.records[name][rows[indices[is_found]]] = stored[name][is_found]

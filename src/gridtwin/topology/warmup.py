@@ -30,3 +30,4 @@ def warm_up_kernels() -> None:
     regions.withhold_unproven_outages(edges, buses, state)
     contraction.list_published_needs(tables, scratch, state, needs)
     contraction.contract_state(tables, scratch, state, state, readings.reports, readings.reports)
+    contraction.derive_injections(*tables[:5], tables.has_bay, state, memory)
