@@ -14,13 +14,14 @@ from gridtwin.api.routing import Call
 from gridtwin.client.operator import OperatorClient
 from gridtwin.errors import NotFoundError, UnavailableError
 from gridtwin.log.head.checked_store import CheckedStore
-from gridtwin.log.head.manifest import HEAD_KEY, Head, encode_record
+from gridtwin.log.head.manifest import HEAD_KEY, Head, Manifest, encode_record
 from gridtwin.log.head.witness import VersionWitness
 from gridtwin.protocol.switching import SwitchingOrder
 from gridtwin.runtime.config import Address
 from gridtwin.runtime.metadata_store import Versioned
 from gridtwin.runtime.profile import ConnectionProfile
 from gridtwin.runtime.rate_limits import RateLimit
+from gridtwin.versions.answers import AnswerStore
 from gridtwin.whatif import pacing
 from gridtwin.whatif.batched_reads import create_batching_store
 from gridtwin.whatif.dispatch import POLL_BATCH_SIZE
@@ -108,7 +109,7 @@ class CountingStore:
     """Has a head, and no other key."""
 
     def __init__(self):
-        self.requests = []
+        self.requests, self.head = [], Versioned(encode_record(Head(1, Manifest(1, 0, 0, "", (), ()))), 1)
 
     async def get(self, key):
         return (await self.get_many([key]))[0]
@@ -116,7 +117,7 @@ class CountingStore:
     async def get_many(self, keys):
         self.requests.append(list(keys))
         await asyncio.sleep(0)
-        return [Versioned(encode_record(Head(1, None)), 1) if key == HEAD_KEY else None for key in keys]
+        return [self.head if key == HEAD_KEY else None for key in keys]
 
 
 async def test_concurrent_checked_reads_share_a_request_that_ends_with_the_head():
@@ -132,6 +133,16 @@ async def test_a_checked_read_shares_no_request_that_was_issued_before_it():
         await asyncio.sleep(0)
     await asyncio.gather(first, store.get("a"))
     assert len(counting.requests) == 2
+
+
+async def test_an_absent_answer_takes_one_read_which_fails_on_a_store_without_a_head():
+    answers = AnswerStore(CheckedStore(counting := CountingStore(), VersionWitness()), AsyncMock())
+    assert await answers.get_answer("key") is None
+    counting.requests.clear()
+    assert (await answers.get_answer("key"), len(counting.requests)) == (None, 1)
+    counting.head = None
+    with pytest.raises(UnavailableError, match="empty"):
+        await answers.get_answer("key")
 
 
 async def test_polls_of_many_people_are_admitted_together(api, monkeypatch):
