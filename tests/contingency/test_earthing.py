@@ -1,9 +1,10 @@
-"""Orders on a double line whose circuit L1 has an earthing switch at station B."""
+"""Orders and what-ifs on a double line whose circuit L1 has an earthing switch at station B."""
 
 import pytest
 
 from tests.contingency import networks
 from tests.contingency.test_switching import list_problems, run_order
+from tests.whatif.cases import run_actions
 
 
 @pytest.fixture(scope="module")
@@ -53,3 +54,15 @@ def test_earthing_an_isolated_line_passes_unless_a_position_is_unknown(system):
 
 def test_earthing_a_tie_that_the_neighbour_may_energize_warns(system):
     assert list_problems(check_steps(system, "open TIE.CB", "close TIE.EARTH"))[1] == ["may_carry_current"]
+
+
+def test_a_what_if_that_joins_a_source_to_earth_has_no_numbers(system):
+    """W653"""
+    normal = networks.create_switched_state(system)
+    earthed = networks.create_switched_state(system, "A.L1.CB", "B.L1.CB", "EARTH")
+    for state, switch_id in ((normal, "EARTH"), (earthed, "B.L1.CB")):
+        result = run_actions(system, state, [("close_breaker", switch_id)])
+        assert "short circuit" in (result.cannot_answer or "")
+        assert not result.steps
+    isolation = ("open_breaker", "A.L1.CB"), ("open_breaker", "B.L1.CB")
+    assert run_actions(system, normal, [*isolation, ("close_breaker", "EARTH")]).cannot_answer is None

@@ -96,7 +96,7 @@ class Buses:
     is_inner_point: BoolArray = field(default_factory=create_undeclared_flags)
     """True at a star point, and in the middle of a tie line. The branches there are one piece of equipment."""
     is_earth: BoolArray = field(default_factory=create_undeclared_flags)
-    """True at the earthed contact of an earthing switch. Only switching orders use it."""
+    """True at the earthed contact of an earthing switch. Only what-ifs and switching orders use it."""
 
     def __post_init__(self) -> None:
         for name in ("source_id", "is_boundary", "is_inner_point", "is_earth"):

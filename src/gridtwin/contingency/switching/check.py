@@ -15,7 +15,7 @@ from gridtwin.contingency.merging import MergedVersion, merge_nodes
 from gridtwin.contingency.outcome_report import MAX_NAMED_COUNT, compute_lost_outputs, describe_units
 from gridtwin.contingency.relevance import MIN_FLOW_CHANGE_PU, find_assumed_outputs, find_neighbours
 from gridtwin.contingency.setpoints import restore_limited_setpoints
-from gridtwin.contingency.study import find_obstacle, hash_state
+from gridtwin.contingency.study import find_earths, find_obstacle, hash_state
 from gridtwin.contingency.switching.connections import Effect, find_effect, get_switch_kind
 from gridtwin.contingency.switching.operations import Operation, SettingChanger, list_switched_branches
 from gridtwin.contingency.switching.uncertainty import Dependencies, Sources, UncertainConnections
@@ -67,9 +67,7 @@ class _OrderChecker:
         self._is_output_assumed = find_assumed_outputs(base, assumed)
         self._is_departing = find_departing_buses(base, merged.state)
         self._unit_buses = find_rows(system.grid.buses.id, base.case.grid.buses.id[base.case.generators.bus_index])[0]
-        earths = np.flatnonzero(system.grid.buses.is_earth)
-        self._earths = earths[~base.solution.is_energized[merged.nodes.bus_index[earths]]]
-        """Rows of the model's buses. One that the version has energized is no earth of the phases."""
+        self._earths = find_earths(system, merged, base)
         self._connections = UncertainConnections(system, state, self._list_sources())
 
     def _list_sources(self) -> Sources:
@@ -151,7 +149,7 @@ class _OrderChecker:
         return np.isin(solution.island_index, solution.island_index[self._case.grid.buses.is_boundary])
 
     def _judge_earths(self, check: StepCheck, is_restored: BoolArray, is_joined_to_neighbour: BoolArray) -> None:
-        earth_ids, rows = self._system.grid.buses.id[self._earths], self._merged.nodes.bus_index[self._earths]
+        earth_ids, rows = self._earths
         if ids := earth_ids[is_restored[rows]].tolist():
             message = f"It makes a short circuit: it connects a source to earth at bus {ids[0]}."
             check.add_problem("makes_current", True, message)
