@@ -26,7 +26,7 @@ from tests.topology.test_live import start_workers
 
 def encode_version(system, case, state):
     areas = encode_areas(system, state)
-    return EncodedVersion(case.as_of_us, [(decode_keyframe(data), data) for data in areas.keyframes], areas.deltas, ())
+    return EncodedVersion(case.as_of_us, areas.keyframes, areas.deltas, ())
 
 
 def get_bytes(state):
@@ -45,7 +45,7 @@ def test_decoding_by_areas_and_reusing_keyframes_change_no_past_state():
     assert estimates[0]._reduction.is_expanded.sum() == 1  # Only the later version shows the split.
     state, expected = (estimate.compute_state({}) for estimate in estimates)
     assert get_bytes(state) == get_bytes(expected)
-    answers = encode_areas(system, state, versions[0].keyframes), encode_areas(system, state)
+    answers = encode_areas(system, state, versions[0]), encode_areas(system, state)
     assert answers[0].keyframes != answers[1].keyframes
     reused, own = (decode_states(list(map(decode_keyframe, item.keyframes)), item.deltas) for item in answers)
     assert get_bytes(reused) == get_bytes(own)
@@ -53,8 +53,11 @@ def test_decoding_by_areas_and_reusing_keyframes_change_no_past_state():
 
 @pytest.mark.parametrize("is_grid_small", [True, False])
 @pytest.mark.parametrize("fault", ["split", "stuck_coupler", "stuck_breakers"])
-def test_groups_beyond_the_limit_have_no_false_value(monkeypatch, fault, is_grid_small):
-    for name in ("MAX_EXPANDED_NODE_COUNT", "MAX_OUTAGE_NODE_COUNT"):
+@pytest.mark.parametrize(
+    "limits", [["MAX_EXPANDED_NODE_COUNT"], ["MAX_SMALL_BUS_COUNT", "MAX_NODE_COUNT_OF_LARGE_ESTIMATE"]]
+)
+def test_groups_beyond_the_limit_have_no_false_value(monkeypatch, fault, is_grid_small, limits):
+    for name in limits:
         monkeypatch.setattr(substations, name, 0)
     monkeypatch.setattr(Innovations, "is_grid_small", is_grid_small)
     workers = start_workers(system := create_substations("double_busbar"))
@@ -63,8 +66,9 @@ def test_groups_beyond_the_limit_have_no_false_value(monkeypatch, fault, is_grid
     results = workers.run(18, operated, None if fault == "split" else dict.fromkeys(operated, Position.CLOSED))
     case, versions = results[12][0], [Version(results[i][0].as_of_us, results[i][1]) for i in (11, 7, 17)]
     estimate = create_past_estimate(system, case.as_of_us, dict(enumerate(case.get_frames())), versions)
-    assert not (estimate._reduction.is_expanded & ~estimate._reduction.groups.is_irreducible).any()
+    estimate.require_buses([0])
     assert_no_false_value(case, state := estimate.compute_state({}))
+    assert not (estimate._reduction.is_expanded & ~estimate._reduction.groups.is_irreducible).any()
     assert (state.buses["label"][:, 0] != Label.UNKNOWN).mean() > 0.5
 
 

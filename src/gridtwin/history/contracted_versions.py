@@ -27,7 +27,7 @@ class _Contraction:
     def decode_area(self, area: int) -> State:
         if isinstance(self.version, Version):
             return self._states[area]
-        return decode_state(self.version.keyframes[area][0], self.version.deltas[area])
+        return decode_state(self.version.get_keyframe(self.version.keyframes[area]), self.version.deltas[area])
 
 
 class ContractedVersions:

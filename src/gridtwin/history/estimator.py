@@ -2,9 +2,9 @@
 
 import gc
 import itertools
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, fields, replace
-from functools import cached_property
+from functools import cached_property, lru_cache
 
 import numpy as np
 
@@ -36,7 +36,7 @@ from gridtwin.model.system import System
 from gridtwin.runtime.process import release_freed_memory
 from gridtwin.telemetry.layout import STATUS_LOOKBACK_US
 from gridtwin.topology.reduction import ReductionCache
-from gridtwin.versions.codec import Keyframe, decode_states, encode_delta, encode_keyframe
+from gridtwin.versions.codec import Keyframe, decode_keyframe, decode_states, encode_delta, encode_keyframe
 
 VERSION_OFFSETS_US = (0, -1_200_000, -3_600_000, 1_200_000, 3_600_000)
 """A past state uses the newest versions whose as-of times are at most these offsets from its time. The first is its
@@ -79,20 +79,22 @@ class EncodedVersion:
     """A version that stays encoded: decoded, one of 380,000 switches takes 62 MB, and a past state reads five."""
 
     as_of_us: int
-    keyframes: Sequence[tuple[Keyframe, bytes]]
-    """Decoded and encoded. A past state's answer reuses its base's, since each takes five times as long as a delta."""
+    keyframes: Sequence[bytes]
+    """A past state's answer reuses its base's, since each takes five times as long as a delta."""
     deltas: Sequence[bytes]
     checkpoints: Sequence[bytes]
+    get_keyframe: Callable[[bytes], Keyframe] = decode_keyframe
 
     def decode_grid(self) -> Version:
-        state = decode_states([keyframe for keyframe, _ in self.keyframes], self.deltas)
+        state = decode_states(list(map(self.get_keyframe, self.keyframes)), self.deltas)
         return Version(self.as_of_us, state, self.checkpoints)
 
 
 class EstimatorCache:
     """Keeps the last estimator of a whole grid, which takes as long to build as to run. For one thread."""
 
-    def __init__(self) -> None:
+    def __init__(self, keyframe_count: int = 0) -> None:
+        self.get_keyframe = lru_cache(keyframe_count)(decode_keyframe)
         self._estimator: Estimator | None = None
         self._cells: dict[str, CellIndex] = {}
         self.reductions = ReductionCache()
@@ -114,6 +116,7 @@ class EstimatorCache:
         return self._estimator
 
     def clear(self) -> None:
+        self.get_keyframe.cache_clear()
         if self._estimator is not None:
             self._estimator = None
             gc.collect()
@@ -189,10 +192,6 @@ class PastEstimate:
     def areas(self) -> list[int]:
         """The areas of which a part is estimated."""
         return self._excerpt.areas
-
-    @property
-    def is_large(self) -> bool:
-        return len(self._excerpt.buses) >= MIN_LARGE_BUS_COUNT
 
     def list_missing_times(self, earlier_frames: EarlierFrames) -> list[int]:
         """Return the other times at which the frames of `areas` are needed. Call it again until there are none.
@@ -333,14 +332,15 @@ class PastEstimate:
         `start` has the time of `whole_frames`, and a state of the excerpt.
         """
         excerpt, system, base = self._excerpt, self._excerpt.system, start.state
-        is_cached = excerpt.is_whole and (self._is_system_constant or not self.is_large)
-        if self.is_large and not is_cached:
+        is_large = len(excerpt.buses) >= MIN_LARGE_BUS_COUNT
+        is_cached = excerpt.is_whole and (self._is_system_constant or not is_large)
+        if is_large and not is_cached:
             self._cache.clear()
         estimator = self._cache.get_estimator(system) if is_cached else Estimator(system, is_exact=False)
         estimator.max_offline_solve_count = SOLVE_COUNT + SOLVES_PER_REQUIRED_BUS * int(self._is_required.sum())
         for area, state in enumerate(split_state(system, base)):
             estimator.get_area(area).load_start(state)
-            estimator.get_area(area).solver.keeps_unused_structures = is_cached or not self.is_large
+            estimator.get_area(area).solver.keeps_unused_structures = is_cached or not is_large
         earlier_frames = {
             time_us: excerpt.select_frames(item)
             for time_us, item in sorted(earlier_frames.items())
@@ -360,7 +360,7 @@ class PastEstimate:
         )
         for _ in () if is_cached else estimator.release_areas():
             pass
-        if self.is_large and not is_cached:
+        if is_large and not is_cached:
             del estimator
             release_freed_memory()
         is_branch_failed = (
@@ -407,13 +407,16 @@ def _create_empty_state(system: System) -> State:
     return state
 
 
-def encode_areas(system: System, whole: State, keyframes: Sequence[tuple[Keyframe, bytes]] = ()) -> EncodedAreas:
-    """`keyframes` are those of a version of `system`, if they are to be used instead of new ones."""
+def encode_areas(system: System, whole: State, base: EncodedVersion | None = None) -> EncodedAreas:
+    """`base` is a version of `system` whose keyframes are to be used instead of new ones."""
     answer, is_sparse = EncodedAreas([], []), has_sparse_versions(system.grid)
     for area, state in enumerate(split_state(system, whole)):
-        keyframe, data = keyframes[area] if keyframes else encode_keyframe(state, system.grid.base_mva, is_sparse)
+        if base is None:
+            keyframe, data = encode_keyframe(state, system.grid.base_mva, is_sparse)
+        else:  # The copy keeps its plan out of the cache.
+            keyframe = replace(base.get_keyframe(data := base.keyframes[area]))
         answer.keyframes.append(data)
-        answer.deltas.append(encode_delta(replace(keyframe), state))  # The copy's plan is freed at once.
+        answer.deltas.append(encode_delta(keyframe, state))
     return answer
 
 

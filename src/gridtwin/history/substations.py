@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
+from functools import cached_property
 
 import numpy as np
 
@@ -18,7 +19,7 @@ from gridtwin.history.estimator import (
 )
 from gridtwin.model.frame import Evidence, Frame
 from gridtwin.model.sensors import MAX_READING_AGE_US
-from gridtwin.model.state import Label, State, allocate_state, concatenate_records
+from gridtwin.model.state import State, allocate_state, concatenate_records
 from gridtwin.model.system import System
 from gridtwin.topology.groups import SwitchGroups, has_topology
 from gridtwin.topology.injections import InjectionMemory
@@ -27,8 +28,9 @@ from gridtwin.topology.positions import get_tables
 
 MAX_EXPANDED_NODE_COUNT = 40_000
 """In one past state. Further groups stay compact, and what that form cannot describe is unknown."""
-MAX_OUTAGE_NODE_COUNT = 4_000
-"""The same if the base knows under half of the grid. All of it may then be estimated, with 15 kB for each such node."""
+MAX_SMALL_BUS_COUNT = 15_000
+MAX_NODE_COUNT_OF_LARGE_ESTIMATE = 2_500
+"""The same if more reduced buses than MAX_SMALL_BUS_COUNT are estimated. Each takes up to 20 kB."""
 
 PreparedVersions = ContractedVersions | Sequence[Version | None]
 
@@ -67,26 +69,41 @@ class ReducedPastEstimate(PastEstimate):
         cache: EstimatorCache,
     ) -> None:
         compact, base = cache.reductions.get_reduction(system), versions.base
-        groups, self._base_areas = compact.groups, {}
-        self._injections, max_node_count = np.zeros_like(versions.memory.records), MAX_OUTAGE_NODE_COUNT
+        self._groups, self._base_areas, self._injections = compact.groups, {}, np.zeros_like(versions.memory.records)
         if base is not None and time_us - base.as_of_us <= MAX_READING_AGE_US:
             frames = restore_old_reports(system, frames, base, time_us)
             self._base_areas = dict(enumerate(split_state(system, base.state)))
             self._injections = versions.memory.records
-            if (base.state.energized["label"] != Label.UNKNOWN).mean() >= 0.5:
-                max_node_count = MAX_EXPANDED_NODE_COUNT
-        self._needs = needs = np.zeros(len(compact.is_expanded), np.uint8)
+        self._needs = np.zeros(len(compact.is_expanded), np.uint8)
         for area, frame in frames.items():
-            compact.reduce_frame(area, frame, needs)
-        is_expanded = _select_groups(groups, np.maximum(needs, versions.needs), max_node_count)
-        self._reduction = reduction = cache.reductions.get_reduction(system, is_expanded)
+            compact.reduce_frame(area, frame, self._needs)
+        self._initial_needs, self._contracted = np.maximum(self._needs, versions.needs), versions
+        self._whole_frames, self._whole_base_frames, self._whole_buses = frames, dict[int, Frame](), list[int]()
+        self._reduce_inputs(time_us, cache, MAX_EXPANDED_NODE_COUNT)
+
+    def _reduce_inputs(self, time_us: int, cache: EstimatorCache, max_node_count: int) -> None:
+        groups, versions = self._groups, self._contracted
+        is_expanded = _select_groups(groups, self._initial_needs, max_node_count)
+        self._reduction = reduction = cache.reductions.get_reduction(groups.system, is_expanded)
         is_omitted = (versions.needs > 0) & ~is_expanded
         self._omitted_breakers = groups.switch_breaker[is_omitted[groups.switch_group]]
         """The compact form would trust the statuses that the versions have doubted."""
-        self._whole_frames = _omit_statuses(system, frames, self._omitted_breakers)
+        self._whole_frames = _omit_statuses(groups.system, self._whole_frames, self._omitted_breakers)
         self._reduced_frames: dict[int, Mapping[int, Frame]] = {}
-        reduced_versions = versions.complete_versions(reduction)
-        super().__init__(reduction.system, time_us, self._reduce_frames(frames), reduced_versions, cache)
+        frames = self._reduce_frames(self._whole_frames)
+        super().__init__(reduction.system, time_us, frames, versions.complete_versions(reduction), cache)
+
+    def _limit_estimate(self) -> None:
+        """Start again with fewer expanded groups if the estimate has turned out to be large."""
+        node_count = self._groups.node_counts[self._reduction.is_expanded].sum()
+        if node_count > MAX_NODE_COUNT_OF_LARGE_ESTIMATE and len(self._excerpt.buses) > MAX_SMALL_BUS_COUNT:
+            for name, member in vars(PastEstimate).items():
+                if isinstance(member, cached_property):
+                    vars(self).pop(name, None)
+            self._reduce_inputs(self.time_us, self._cache, MAX_NODE_COUNT_OF_LARGE_ESTIMATE)
+            self.require_buses(self._whole_buses)
+            if self._whole_base_frames:
+                self.add_base_frames(self._whole_base_frames)
 
     def _reduce_frames(self, frames: Mapping[int, Frame]) -> dict[int, Frame]:
         frames = _omit_statuses(self._reduction.groups.system, frames, self._omitted_breakers)
@@ -98,18 +115,22 @@ class ReducedPastEstimate(PastEstimate):
         return {time_us: self._reduced_frames[time_us] for time_us in earlier_frames}
 
     def add_base_frames(self, base_frames: Mapping[int, Frame]) -> None:
+        self._whole_base_frames = dict(base_frames)
         super().add_base_frames(self._reduce_frames(base_frames))
 
     def require_buses(self, buses: Sequence[int]) -> None:
-        super().require_buses(self._reduction.bus_index[list(buses)].tolist())
+        self._whole_buses = list(buses)
+        super().require_buses(self._reduction.bus_index[self._whole_buses].tolist())
 
     def list_missing_times(self, earlier_frames: EarlierFrames) -> list[int]:
+        self._limit_estimate()
         return super().list_missing_times(self._reduce_earlier_frames(earlier_frames))
 
     def _convert_version(self, version: Version | EncodedVersion) -> Version:
         return contract_version(self._reduction, version)
 
     def compute_state(self, earlier_frames: EarlierFrames, latest: Version | EncodedVersion | None = None) -> State:
+        self._limit_estimate()
         reduced = super().compute_state(self._reduce_earlier_frames(earlier_frames), latest)
         reduction, system, states = self._reduction, self._reduction.groups.system, {}
         memory = InjectionMemory(reduction.groups)
