@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import math
+import os
 import sys
 from unittest.mock import AsyncMock, MagicMock
 
@@ -31,6 +32,7 @@ SAMPLE_COUNT = 200
 def solver(monkeypatch, tmp_path):
     """Return a function that runs a job. At idle priority that ends only after SAMPLE_COUNT samples."""
     monkeypatch.setattr(jobs, "SAMPLE_INTERVAL_S", 0.001)
+    monkeypatch.setattr(jobs, "set_priority", lambda *_: None)
     monkeypatch.setattr(jobs, "HANG_TIMEOUT_S", 1e9)
     monkeypatch.setattr(jobs, "bind_to_parent", lambda command: [sys.executable, "-c", CHILD, *command])
     process, path = service_module.ContingencyService(MagicMock(), AsyncMock())._process, tmp_path / "release"
@@ -66,3 +68,13 @@ async def test_the_higher_priority_expires(solver, monkeypatch):
     assert await solver(cpu_s_per_sample=0.0) == b"raised"
     monkeypatch.setattr("gridtwin.whatif.contingencies.solver_priority.time", MagicMock(monotonic=lambda: math.inf))
     assert await solver(cpu_s_per_sample=0.25) == b"idle"
+
+
+def test_the_solver_imports_its_modules_at_idle_priority(monkeypatch):
+    monkeypatch.setattr(jobs, "bind_to_parent", lambda _: ["sleep", "300"])
+    process = service_module.ContingencyService(MagicMock(), AsyncMock())._process
+    process._child = process._start_child()
+    try:
+        assert os.sched_getscheduler(process.pid) == os.SCHED_IDLE
+    finally:
+        process.stop()

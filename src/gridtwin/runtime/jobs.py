@@ -82,10 +82,13 @@ class JobProcess:
         *,
         max_sleep_s: float = HANG_TIMEOUT_S,
         environment: Mapping[str, str] | None = None,
+        priority: Priority | None = None,
     ) -> None:
         """`command` calls `serve_jobs`. `max_sleep_s` is for how long a job may wait without the CPU or a disk."""
         self._name, self._command, self._timeout_s, self._max_sleep_s = name, command, timeout_s, max_sleep_s
         self._environment = environment or {}
+        self._priority = priority
+        """It applies from the child's start. Its imports, before `prepare_child`, take seconds of CPU time."""
         self._executor = ThreadPoolExecutor(1, "job")
         """While a job waited for a thread of the default pool, its child would seem hung."""
         self._child: tuple[subprocess.Popen[bytes], socket.socket] | None = None
@@ -139,6 +142,9 @@ class JobProcess:
                 env={**os.environ, **self._environment},
             )
             cleanup.pop_all()
+        if self._priority is not None:
+            with contextlib.suppress(OSError):
+                set_priority(self._priority, process.pid)
         return process, connection
 
     async def _watch_child(self, pid: int, reply: asyncio.Future[bytes]) -> str | None:

@@ -22,14 +22,19 @@ class Priority(enum.IntEnum):
     """With the idle policy for the CPU and the disk."""
 
 
-def set_priority(priority: Priority) -> None:
-    """Lower the priority of the calling thread and of all that it starts. Repeating the call changes nothing."""
+def set_priority(priority: Priority, pid: int = 0) -> None:
+    """Lower the priority of the calling thread, or the main thread of `pid`, and of all that it starts.
+
+    Repeating the call changes nothing.
+    """
     import psutil
 
-    os.nice(max(priority - os.nice(0), 0))
+    os.setpriority(os.PRIO_PROCESS, pid, max(priority, os.getpriority(os.PRIO_PROCESS, pid)))
     is_background = priority is Priority.BACKGROUND
     if is_background:
         with contextlib.suppress(AttributeError, OSError):
-            os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+            os.sched_setscheduler(pid, os.SCHED_IDLE, os.sched_param(0))
     with contextlib.suppress(AttributeError, psutil.Error, OSError):
-        psutil.Process().ionice(*((psutil.IOPRIO_CLASS_IDLE,) if is_background else (psutil.IOPRIO_CLASS_BE, 7)))
+        psutil.Process(pid or None).ionice(
+            *((psutil.IOPRIO_CLASS_IDLE,) if is_background else (psutil.IOPRIO_CLASS_BE, 7))
+        )

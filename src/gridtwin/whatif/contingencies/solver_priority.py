@@ -15,21 +15,23 @@ MIN_CPU_SHARE = 0.1
 RAISED_DURATION_S = 600.0
 
 
-def _create_command(priority: Priority) -> list[str]:
-    return get_module_command("gridtwin.whatif.contingencies.solver_process", priority.name)
-
-
 class SolverProcess(PreemptibleProcess):
     """An unprivileged process cannot leave the idle policy, so a starved child is replaced (journal/priorities.md)."""
 
     def __init__(self, timeout_s: float) -> None:
-        super().__init__("contingency", _create_command(Priority.BACKGROUND), timeout_s)
-        self._raised_until_s: float | None = None
+        super().__init__("contingency", [], timeout_s)
+        self._select_priority(Priority.BACKGROUND)
         self._runnable_cpu_times_s: list[float] = []
+
+    def _select_priority(self, priority: Priority) -> None:
+        """For the next child."""
+        self._priority = priority
+        self._command = get_module_command("gridtwin.whatif.contingencies.solver_process", priority.name)
+        self._raised_until_s = None if priority is Priority.BACKGROUND else time.monotonic() + RAISED_DURATION_S
 
     async def run_job(self, job: object) -> bytes:
         if self._raised_until_s is not None and time.monotonic() > self._raised_until_s:
-            self._raised_until_s, self._command = None, _create_command(Priority.BACKGROUND)
+            self._select_priority(Priority.BACKGROUND)
             self.stop()
         return await super().run_job(job)
 
@@ -44,8 +46,5 @@ class SolverProcess(PreemptibleProcess):
         cpu_share = (cpu_time_s - samples[0]) / (STARVATION_SAMPLE_COUNT * SAMPLE_INTERVAL_S)
         if len(samples) <= STARVATION_SAMPLE_COUNT or cpu_share >= MIN_CPU_SHARE:
             return None
-        self._raised_until_s, self._command = (
-            time.monotonic() + RAISED_DURATION_S,
-            _create_command(Priority.INTERACTIVE),
-        )
+        self._select_priority(Priority.INTERACTIVE)
         return f"got cpu_share={cpu_share:.3f} at idle priority, and restarts at a higher one"
