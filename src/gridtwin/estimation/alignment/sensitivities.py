@@ -14,6 +14,7 @@ from scipy.sparse.linalg import splu
 
 from gridtwin.arrays import BoolArray, ComplexArray, FloatArray, Int64Array, RecordArray
 from gridtwin.estimation.alignment import likelihood, parameters
+from gridtwin.estimation.alignment.responses import create_network, solve_responses
 from gridtwin.estimation.explanations.energization import label_components
 from gridtwin.estimation.explanations.evidence import Evidence
 from gridtwin.estimation.explanations.region import Region, RegionBuilder
@@ -34,7 +35,7 @@ LEAKAGE = 1e-9
 MIN_BYPASS_SHARE = 0.02
 CAPACITY_RESOLUTION_MW = 2.0**-4
 """A power of two, so that sums of capacities cancel exactly in 32 bits."""
-COLUMN_BATCH_SIZE = 48
+STEP_COLUMN_COUNT = 256
 PATTERN_COUNT = 3
 PATTERN_DTYPE = np.dtype(
     [
@@ -297,14 +298,11 @@ class Sensitivities:
         selected, injection_rows = jacobian[self._list_jacobian_rows()], jacobian[:column_count]
         slack_injections = np.bincount(2 * network.slack_nodes, minlength=size) / max(len(network.slack_nodes), 1)
         self.responses[-1] = selected @ factor.solve(slack_injections * sources.ravel())
-        for start in range(0, column_count, COLUMN_BATCH_SIZE):
+        factorized = create_network(factor, selected, injection_rows, sources.ravel())
+        for start in range(0, column_count, STEP_COLUMN_COUNT):
             yield
-            columns = np.arange(start, min(start + COLUMN_BATCH_SIZE, column_count))
-            injections = np.zeros((size, len(columns)), order="F")
-            injections[columns, columns - start] = sources.ravel()[columns]
-            solutions = factor.solve(injections)
-            self.responses[columns] = (selected @ solutions).T
-            self._own_injections[columns] = (injection_rows @ solutions)[columns, columns - start]
+            stop = min(start + STEP_COLUMN_COUNT, column_count)
+            solve_responses(factorized, start, stop, self.responses, self._own_injections)
         yield
         self.patterns, self.prior_costs = self._list_events()
         branches = np.arange(-len(self.patterns), 0) + len(network.branch_ends)

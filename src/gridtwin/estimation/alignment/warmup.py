@@ -3,6 +3,7 @@
 import numpy as np
 
 from gridtwin.estimation.alignment import fitting, likelihood, observations
+from gridtwin.estimation.alignment.responses import FactorizedNetwork, SparseRows, solve_responses
 from gridtwin.estimation.alignment.sensitivities import PATTERN_DTYPE
 from gridtwin.estimation.compilation import load_kernel
 
@@ -12,6 +13,9 @@ def load_alignment_kernels() -> None:
     rows, steps = np.zeros(2, observations.ROW_DTYPE), np.zeros(0, observations.STEP_DTYPE)
     indices, scores, effects, flags = np.zeros(1, np.int64), np.ones(1), np.zeros((3, 2)), np.zeros(2, np.bool_)
     readings = fitting.Readings(rows, steps, responses, np.zeros(2, np.uint8), np.zeros(2, np.int64))
+    matrix = SparseRows(np.zeros(1, np.int32), np.zeros(1, np.int32), scores)
+    network = FactorizedNetwork(matrix, matrix, matrix, matrix, matrix.starts, scores)
+    load_kernel(solve_responses, network, 0, 0, responses, scores)
     load_kernel(likelihood.list_causes, responses, patterns, 0)
     load_kernel(likelihood.measure_largest_effects, responses, patterns.ravel())
     load_kernel(observations.score_times, rows, steps, effects[0], indices, 0, scores)
