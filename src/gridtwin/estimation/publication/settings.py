@@ -97,6 +97,8 @@ class SettingLabeller:
         ]
         self._loaded_buses = np.where(is_loaded, self._bus_index - self._first_bus, -1).astype(np.int32)
         self._units = list_monitored_units(system.grid, rows, self._bus_index, self._first_bus)
+        self._shunt_changes: dict[int, tuple[FloatArray, bool]] = {}
+        """By setting: the susceptance that each step adds to the model's, and whether no other shunt is at its bus."""
         self._parameters, self._sorted_parameters, self._suspects = NO_PARAMETERS, NO_PARAMETERS, list[int]()
         """The latest estimated parameters, which change only with a conclusion, and what follows from them."""
 
@@ -176,10 +178,13 @@ class SettingLabeller:
         bus, steps = int(self._bus_index[index]), grid.shunt_steps
         is_other = (reports.rows["kind"] == SettingKind.SHUNT_STEP.value) & (self._bus_index == bus)
         is_other[index] = False
-        others = compute_shunt_changes(steps, reports.find_reported_rows(is_other)).imag.sum()
-        susceptance = grid.buses.shunt_susceptance_pu[bus] + others + compute_shunt_changes(steps, table_rows).imag
-        is_alone = np.count_nonzero(steps.is_initial & (steps.bus_index == bus)) == 1
-        return bus, {SettingKind.SHUNT_MVAR: susceptance * grid.base_mva}, bool(is_alone)
+        others = compute_shunt_changes(steps, reports.find_reported_rows(is_other)).imag.sum() if is_other.any() else 0
+        if index not in self._shunt_changes:  # These take passes over the whole grid's shunts.
+            is_alone = np.count_nonzero(steps.is_initial & (steps.bus_index == bus)) == 1
+            self._shunt_changes[index] = compute_shunt_changes(steps, table_rows).imag, bool(is_alone)
+        changes, is_alone = self._shunt_changes[index]
+        susceptance = grid.buses.shunt_susceptance_pu[bus] + others + changes
+        return bus, {SettingKind.SHUNT_MVAR: susceptance * grid.base_mva}, is_alone
 
     def _test_position(self, rows: RecordArray, index: int, parameters: RecordArray) -> None:
         element_index, tables, is_alone = self._tabulate_parameters(index)
