@@ -8,8 +8,11 @@ import pytest
 from gridtwin.estimation.boundary.exchange import create_memory_exchanges
 from gridtwin.estimation.boundary.placement import assign_areas
 from gridtwin.estimation.estimator import Estimator
+from gridtwin.estimation.explanations.disputes import DisputeTracker
 from gridtwin.estimation.explanations.explainer import Explainer
+from gridtwin.estimation.explanations.running import Urgency
 from gridtwin.estimation.explanations.search import Search
+from gridtwin.estimation.parameters import MIN_NEW_SEARCH_COUNT, MIN_RUNNING_SEARCH_COUNT
 from gridtwin.estimation.solver.patterns import create_pattern
 from gridtwin.model.sensors import Position, SensorKind
 from gridtwin.model.state import Label
@@ -27,7 +30,9 @@ def estimator():
 
 def record_calls(monkeypatch, owner, name):
     calls, method = [], getattr(owner, name)
-    monkeypatch.setattr(owner, name, lambda *arguments: calls.append(arguments) or method(*arguments))
+    monkeypatch.setattr(
+        owner, name, lambda *arguments, **options: calls.append(arguments) or method(*arguments, **options)
+    )
     return calls
 
 
@@ -180,3 +185,75 @@ async def test_searches_start_although_their_workers_are_never_idle_before_the_n
         )
     rejections = np.concatenate([state.rejections for part in parts for state in part.values()])
     assert rejections["sensor_index"].tolist() == faulty.tolist()
+
+
+def estimate_without_searches(estimator, step, faulty_branch=None):
+    system = estimator.system
+    case = create_case(system, time_s=0.1 * step, noise=0)
+    if faulty_branch is not None:
+        case.value[case.find_sensors(SensorKind.P_FLOW_MW, faulty_branch, 0)] += 80
+    area_worker, (exchange,) = np.zeros(system.partition.area_count, np.int32), create_memory_exchanges(1)
+    asyncio.run(estimator.estimate(case.as_of_us, dict(enumerate(case.get_frames())), area_worker, 0, exchange))
+
+
+def list_started_areas(estimator, monkeypatch):
+    starts = record_calls(monkeypatch, Explainer, "start_search")
+    while estimator.advance_deferred_search():
+        pass
+    return [explainer._area for explainer, *_ in starts]
+
+
+def test_a_conflict_is_searched_before_older_requests_without_one(estimator, monkeypatch):
+    estimate_without_searches(estimator, 1)
+    branch = find_meshed_branches(estimator.system, False, 1)[0]
+    faulty_area = np.searchsorted(estimator.system.partition.branch_start, branch, "right") - 1
+    quiet_area = (faulty_area + 4) % 8
+    estimator.get_area(quiet_area).explainer.request_search(Urgency.DEFERRABLE)
+    for step in range(2, 13):
+        estimate_without_searches(estimator, step)
+    estimate_without_searches(estimator, 13, branch)
+    areas = list_started_areas(estimator, monkeypatch)
+    assert areas.index(faulty_area) < areas.index(quiet_area)
+
+
+def test_a_worker_with_time_starts_every_search_whose_evidence_is_local(monkeypatch):
+    estimator = Estimator(create_system(1000, 2 * MIN_NEW_SEARCH_COUNT))
+    areas = range(estimator.system.partition.area_count)
+    for step in range(1, 3):
+        estimate_without_searches(estimator, step)
+        for area in areas:
+            estimator.get_area(area).explainer.request_search(Urgency.DEFERRABLE)
+    assert sorted(list_started_areas(estimator, monkeypatch)) == list(areas)
+
+
+def test_a_search_that_starts_late_has_the_time_of_its_evidence(estimator, monkeypatch):
+    explainer, updates = estimator.get_area(0).explainer, record_calls(monkeypatch, DisputeTracker, "update_disputes")
+    for step in range(1, 3):
+        estimate_without_searches(estimator, step)
+        explainer.request_search(Urgency.URGENT)
+    assert estimator.advance_deferred_search()
+    assert explainer.is_running
+    estimate_without_searches(estimator, 3)
+    while explainer.advance_deferred_search():
+        pass
+    assert [as_of_us for _, _, as_of_us, _ in updates] == [create_case(estimator.system, time_s=0.2).as_of_us]
+
+
+def test_a_worker_without_time_for_its_searches_requests_less_evidence():
+    system = create_system(1000, 8 * MIN_RUNNING_SEARCH_COUNT)
+    estimators, area_worker = [Estimator(system) for _ in range(2)], np.arange(8 * MIN_RUNNING_SEARCH_COUNT) % 2
+
+    async def count_requesting_areas(step):
+        case, exchanges = create_case(system, time_s=0.1 * step, noise=0), create_memory_exchanges(2)
+        frames = dict(enumerate(case.get_frames()))
+        await asyncio.gather(
+            *(item.estimate(case.as_of_us, frames, area_worker, i, exchanges[i]) for i, item in enumerate(estimators))
+        )
+        for area in np.flatnonzero(area_worker == 0).tolist():
+            estimators[0].get_area(area).explainer.request_search(Urgency.DEFERRABLE)
+        return len(estimators[0]._searches._requesting)
+
+    assert [asyncio.run(count_requesting_areas(step)) for step in range(3)][-1] == 2 * MIN_RUNNING_SEARCH_COUNT
+    while estimators[0].advance_deferred_search():
+        pass
+    assert estimators[0]._searches.next_request_count is None

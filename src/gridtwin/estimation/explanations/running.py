@@ -1,8 +1,9 @@
 """A search that proceeds in short steps, its urgency, and the budget of a worker's searches."""
 
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass
 from enum import IntEnum
+from functools import cached_property
 
 from gridtwin.estimation.alignment.aligner import Alignment
 from gridtwin.estimation.explanations.conclusion import Conclusion
@@ -35,36 +36,42 @@ class Urgency(IntEnum):
 
 @dataclass
 class RunningSearch:
-    steps: Steps[Conclusion]
-    search: Search
+    create_search: Callable[[], tuple[Steps[Conclusion], Search]]
+    alignment_steps: Steps[Alignment] | None
+    """These change the readings, so they precede `create_search`. None once they have ended."""
     as_of_us: int
     urgency: Urgency
     requested_at_us: int
     is_live: bool
     conclusion: Conclusion | None = None
     alignment: Alignment | None = None
-    preparation: Iterator[None] | None = None
 
-    def align_first(
-        self, steps: Generator[None, None, Alignment], restart: Callable[[], tuple[Steps[Conclusion], Search]]
-    ) -> None:
-        """Do `steps` before the search, which `restart` then creates anew from the readings that they have changed."""
+    @cached_property
+    def _steps_and_search(self) -> tuple[Steps[Conclusion], Search]:
+        return self.create_search()
 
-        def prepare() -> Iterator[None]:
-            self.alignment = yield from steps
-            (self.steps, self.search), self.preparation = restart(), None
+    @property
+    def search(self) -> Search:
+        """Only for use after the `alignment_steps`."""
+        return self._steps_and_search[1]
 
-        self.preparation = prepare()
+    @property
+    def solve_count(self) -> int:
+        return self.search.scorer.solve_count if self.alignment_steps is None else 0
 
     def advance(self) -> None:
         """Do one step, of about a millisecond."""
-        if self.preparation is not None:
-            next(self.preparation, None)
+        if self.alignment_steps is not None:
+            try:
+                next(self.alignment_steps)
+            except StopIteration as stop:
+                self.alignment, self.alignment_steps = stop.value, None
             return
-        scorer = self.search.scorer
-        solve_limit = scorer.solve_count + STEP_SOLVE_COUNT
+        steps, search = self._steps_and_search
+        solve_limit = search.scorer.solve_count + STEP_SOLVE_COUNT
         try:
-            while scorer.solve_count < solve_limit:
-                next(self.steps)
+            while search.scorer.solve_count < solve_limit:
+                next(steps)
         except StopIteration as stop:
             self.conclusion = stop.value
+            search.release_solutions()

@@ -176,6 +176,11 @@ class Search:
                 self._analyses.pop(reduced, None)
                 yield from self._solve(reduced, is_trial=True)
 
+    def release_solutions(self) -> None:
+        """Call this after the conclusion. The attempt that adopts it would otherwise have to free them."""
+        self._fits.clear()
+        self._analyses.clear()
+
     def get_analysis(self, explanation: Explanation) -> Analysis | None:
         return self._analyses[explanation][0] if explanation in self._analyses else None
 
