@@ -24,11 +24,12 @@ POLL_INTERVAL_S = 0.002
 BURST_S = 0.02
 
 
-def mount_image(stack, image_path, size_bytes):
+def mount_image(stack, image_path, size_bytes, has_journal=False):
     """Return the mount point and the name of the loop device."""
     with image_path.open("wb") as file:
         file.truncate(size_bytes)
-    subprocess.run(["mkfs.ext4", "-q", "-O", "^has_journal", "-E", "nodiscard", image_path], check=True)
+    feature = "has_journal" if has_journal else "^has_journal"
+    subprocess.run(["mkfs.ext4", "-q", "-O", feature, "-E", "nodiscard,lazy_journal_init", image_path], check=True)
     command = ["losetup", "--find", "--show", "--direct-io=on", image_path]
     device = subprocess.run(command, check=True, capture_output=True, text=True).stdout.strip()
     stack.callback(subprocess.run, ["losetup", "--detach", device])
@@ -73,13 +74,14 @@ def main():
     parser.add_argument("--stall-s", type=float, default=0.0)
     parser.add_argument("--period-s", type=float, default=5.0)
     parser.add_argument("--bytes-per-s", type=float, default=float("inf"))
+    parser.add_argument("--journal", action="store_true")
     parser.add_argument("command", nargs="+")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     with contextlib.ExitStack() as stack:
         root = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm", ignore_cleanup_errors=True)))
         outer_directory, _ = mount_image(stack, root / "outer.image", 64 << 30)
-        directory, device_name = mount_image(stack, outer_directory / "inner.image", 48 << 30)
+        directory, device_name = mount_image(stack, outer_directory / "inner.image", 48 << 30, options.journal)
         descriptor = os.open(outer_directory, os.O_RDONLY)
         stack.callback(os.close, descriptor)
         process = stack.enter_context(
