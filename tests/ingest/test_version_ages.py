@@ -32,6 +32,13 @@ def test_replay_adds_little_to_the_age_of_versions(spare_readings_per_s, jitter)
     assert age_s < 1.15 * get_age_s(0)
 
 
+def test_the_first_versions_of_a_cluster_do_not_raise_the_limit():
+    rate = ReplayRate()
+    run_replay(rate, lambda _: 1.5, is_replaying=False, duration_s=2)
+    run_replay(rate, lambda _: 0.24, 0.12, is_replaying=False, duration_s=25)
+    assert run_replay(rate, lambda rate: 0.24 + rate * 2e-7, 0.12, duration_s=30)[1] < 1.15 * 0.24
+
+
 @pytest.mark.parametrize(("earlier_s", "later_s", "jitter"), [(0.6, 0.6, 0.4), (0.17, 0.4, 0.1), (0.17, None, 0.0)])
 def test_replay_is_not_blamed_for_jitter_a_storm_or_a_lack_of_versions(earlier_s, later_s, jitter):
     rate = ReplayRate()

@@ -5,6 +5,8 @@ journal/admission-control.md.
 """
 
 import math
+import statistics
+from collections import deque
 
 MIN_RATE = 80_000.0
 """In readings per second and per log node."""
@@ -12,31 +14,34 @@ RATE_STEP = 20_000.0
 PROMPT_AGE_S = 0.2
 """Up to this mean age, freshness meets its target."""
 ALLOWED_FRACTION = 0.08
-ALLOWED_DEVIATION_COUNT = 1.5
-"""Of the smoothed age without replay, so that replay does not take the blame for a cluster's own jitter."""
+ALLOWED_JITTER_FACTOR = 1.75
+"""Replay must not take the blame for a cluster's own jitter: the median change of the age in JITTER_LAG samples."""
+JITTER_LAG = 3
 MAX_AGE_RATIO = 1.5
 """A sample counts as at most this multiple of the limit, so that one stall is soon forgotten."""
+BASELINE_SAMPLE_COUNT = 60
 
 
 class VersionAgeLimit:
     def __init__(self) -> None:
         self.readings_per_s = math.inf
-        self._age_s = self._slow_age_s = self._baseline_s = self._deviation_s = 0.0
+        self._age_s = self._slow_age_s = 0.0
+        self._baseline_ages_s: deque[float] = deque(maxlen=BASELINE_SAMPLE_COUNT)
+        """Smoothed ages without replay. Their median ignores the cluster's start and the reconnection itself."""
 
     def record_age(self, age_s: float, replay_readings_per_s: float) -> None:
         """Call this about three times a second. `replay_readings_per_s` is 0 without demand for credit."""
-        if not self._baseline_s:
-            self._age_s = self._slow_age_s = self._baseline_s = age_s
-        allowed_s = max(ALLOWED_FRACTION * self._baseline_s, ALLOWED_DEVIATION_COUNT * self._deviation_s)
-        limit_s = max(self._baseline_s + allowed_s, PROMPT_AGE_S)
+        if not (ages_s := self._baseline_ages_s):
+            ages_s.append(age_s)
+            self._age_s = self._slow_age_s = age_s
+        baseline_s = statistics.median(ages_s)
+        changes_s = [abs(ages_s[index] - ages_s[index - JITTER_LAG]) for index in range(JITTER_LAG, len(ages_s))]
+        allowed_s = max(ALLOWED_FRACTION * baseline_s, ALLOWED_JITTER_FACTOR * statistics.median(changes_s or [0.0]))
+        limit_s = max(baseline_s + allowed_s, PROMPT_AGE_S)
         self._age_s += 0.3 * (min(age_s, MAX_AGE_RATIO * limit_s) - self._age_s)
         self._slow_age_s += 0.02 * (self._age_s - self._slow_age_s)
-        if replay_readings_per_s <= MIN_RATE:  # Then the age is that of the live traffic.
-            self._deviation_s += 0.03 * (abs(self._age_s - self._baseline_s) - self._deviation_s)
-            self._baseline_s += 0.04 * (self._age_s - self._baseline_s)
-            self._slow_age_s = self._baseline_s
-        else:
-            self._baseline_s = min(self._baseline_s, self._slow_age_s)
+        if replay_readings_per_s <= MIN_RATE or self._slow_age_s < (1 - ALLOWED_FRACTION) * baseline_s:
+            ages_s.append(self._age_s)  # The age is that of the live traffic, or that has become lighter.
         if self._age_s > limit_s:
             self.readings_per_s = max(MIN_RATE, 0.7 * min(self.readings_per_s, replay_readings_per_s))
         else:
