@@ -10,3 +10,7 @@
 - **Test:** `tests/contingency/test_solver_priority.py`.
 - **Cost:** On a full machine, up to `cores_per_node` on each what-if node, and two starts of the child in 10 minutes.
 - **Remains:** On a model of over 400,000 merged elements each what-if ends the child to free its memory, so frequent what-ifs still stop N-1.
+
+Beside one busy process on its core, a stand-in child with shares of 0.7 s finished none in a minute before the fix, and 12 after it.
+
+The child also imported its modules at the what-ifs' priority, on all nodes at once and 15 s after their start, which is the first second of a benchmark's measurement. It now has its priority from its start.
