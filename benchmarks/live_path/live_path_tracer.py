@@ -12,7 +12,6 @@ import json
 import os
 import pkgutil
 import resource
-import struct
 import threading
 import time
 
@@ -47,8 +46,8 @@ FLUSH_HOOKS = {
     "gridtwin.log.replica:Replica._write_entry": "arrived",
     "gridtwin.telemetry.service:FrameService._add_entry": "visible",
 }
-BATCH_HEADER = struct.Struct("<I28xq8xq")
-"""The size, `reported_from_us` and `sent_at_us` of a batch."""
+FLUSH_TIME_BYTES = np.r_[32:40, 48:56]
+"""The offsets of `reported_from_us` and `sent_at_us` in a batch."""
 MAX_FLUSH_AGE_US = 400_000
 SEARCH_FUNCTION = "gridtwin.estimation.estimator:Estimator.advance_deferred_search"
 STEERING_FUNCTION = "gridtwin.ingest.steering:GatewaySteering.steer_gateways"
@@ -152,16 +151,19 @@ class Tracer:
 
     def mark_flushes(self, function, name):
         """Record when an entry passes `function`, and the start and the sending of its earliest recent flush."""
+        from gridtwin.protocol.overrides import is_override
+        from gridtwin.protocol.packing import list_batch_offsets
 
         def call(owner, entry):
-            now_s, payload, offset, flushes = time.time(), entry.payload, 0, []
-            while entry.kind.name == "LIVE" and offset + BATCH_HEADER.size <= len(payload):
-                size, from_us, sent_us = BATCH_HEADER.unpack_from(payload, offset)
-                offset += max(size, BATCH_HEADER.size)
-                if 0 < now_s * 1e6 - from_us < MAX_FLUSH_AGE_US:
-                    flushes.append((from_us, sent_us))
-            if flushes:
-                self._marks.append((name, None, now_s, *min(flushes)))
+            now_s, payload = time.time(), entry.payload
+            if entry.kind.name == "LIVE" and not is_override(payload):
+                # A loop over the batches here took 0.65 cores in the storm, and 2 ms on every node for each entry.
+                indexes = list_batch_offsets(payload)[:, None] + FLUSH_TIME_BYTES
+                from_us, sent_us = np.frombuffer(payload, np.uint8)[indexes].view("<i8").T
+                rows = np.flatnonzero((from_us < now_s * 1e6) & (from_us > now_s * 1e6 - MAX_FLUSH_AGE_US))
+                if len(rows):
+                    row = rows[from_us[rows].argmin()]
+                    self._marks.append((name, None, now_s, int(from_us[row]), int(sent_us[row])))
             return function(owner, entry)
 
         return call

@@ -9,7 +9,9 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
+from gridtwin.ingest import background_writes
 from gridtwin.ingest.admission import MIN_LARGE_BATCH_BYTES
+from gridtwin.ingest.background_writes import BackgroundWriter
 from gridtwin.ingest.groups import MAX_SERIES_BATCH_COUNT, GroupCollector
 from gridtwin.ingest.polling import PolledTransport, write_pieces
 from gridtwin.protocol.batch import Batch, encode_batch
@@ -24,12 +26,17 @@ def read_available(connection):
 
 
 @pytest.mark.parametrize("fault", [None, "full", "closed", "reset"])
-async def test_each_output_gets_its_pieces_in_order_whatever_happens_to_another(fault):
+@pytest.mark.parametrize("min_background_count", [1, 100])
+async def test_each_output_gets_its_pieces_in_order_whatever_happens_to_another(
+    fault, min_background_count, monkeypatch
+):
+    monkeypatch.setattr(background_writes, "MIN_BACKGROUND_COUNT", min_background_count)
     with contextlib.ExitStack() as stack:
+        writer = stack.enter_context(contextlib.closing(BackgroundWriter()))
         pairs = [[stack.enter_context(end) for end in socket.socketpair()] for _ in range(3)]
         for end in (end for pair in pairs for end in pair):
             end.setblocking(False)
-        transports = [PolledTransport(Mock(), local, asyncio.Protocol()) for local, _ in pairs]
+        transports = [PolledTransport(Mock(writer=writer), local, asyncio.Protocol()) for local, _ in pairs]
         # A piece exceeds the socket's buffer, so its write is partial.
         piece_size = 20_001
         if fault == "full":
@@ -40,7 +47,8 @@ async def test_each_output_gets_its_pieces_in_order_whatever_happens_to_another(
             pairs[1][1].close()
         order = [0, 0, 1, 2, 1, 1, 0]
         pieces = [np.random.default_rng(index).bytes(piece_size) for index in range(len(order))]
-        write_pieces([transports[index] for index in order], b"".join(pieces))
+        write_pieces([transports[index] for index in order], b"".join(pieces), writer)
+        writer.wait_for_all()
         assert bool(transports[1]._unsent) == (fault == "full")
         for index in (0, 2) if fault == "reset" else range(3):
             received = read_available(pairs[index][1])
@@ -50,6 +58,57 @@ async def test_each_output_gets_its_pieces_in_order_whatever_happens_to_another(
             expected = b"".join(piece for piece, target in zip(pieces, order, strict=True) if target == index)
             assert received == (b"" if fault == "closed" and index == 1 else expected)
         assert transports[1].is_closing() == (fault in ("closed", "reset"))
+
+
+@pytest.mark.parametrize("seed", range(4))
+async def test_series_in_the_thread_stay_in_order_with_direct_writes_and_closes(seed, monkeypatch):
+    monkeypatch.setattr(background_writes, "MIN_BACKGROUND_COUNT", 4)
+    random = np.random.default_rng(seed)
+    with contextlib.ExitStack() as stack:
+        pairs = [[stack.enter_context(end) for end in socket.socketpair()] for _ in range(40)]
+        writer = stack.enter_context(contextlib.closing(BackgroundWriter()))
+        for end in (end for pair in pairs for end in pair):
+            end.setblocking(False)
+        pairs[0][0].setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)
+        transports = [PolledTransport(Mock(writer=writer), local, asyncio.Protocol()) for local, _ in pairs]
+        expected, received = ([bytearray() for _ in pairs] for _ in range(2))
+
+        def receive_data(index):
+            received[index] += read_available(pairs[index][1])
+            transports[index].handle_events(select.POLLOUT if transports[index]._unsent else 0)
+
+        for _ in range(400):
+            action, targets = (
+                random.random(),
+                (len(pairs) * random.random(random.integers(1, 9)) ** 3).astype(int).tolist(),
+            )
+            pieces = [random.bytes(3001) for _ in targets]
+            if action < 0.7:
+                for index, piece in zip(targets, pieces, strict=True):
+                    expected[index] += piece * (not transports[index].is_closing())
+                write_pieces([transports[index] for index in targets], b"".join(pieces), writer)
+            elif action < 0.85:
+                expected[targets[0]] += pieces[0] * (not transports[targets[0]].is_closing())
+                transports[targets[0]].write(pieces[0])
+            elif action < 0.86:
+                transports[targets[0]].close()
+            else:
+                receive_data(0)
+                await asyncio.sleep(0)
+        writer.wait_for_all()
+        for index, transport in enumerate(transports):
+            while transport._unsent:
+                receive_data(index)
+            receive_data(index)
+        assert received == expected
+
+
+async def test_an_incomplete_series_is_completed_without_another_write(monkeypatch):
+    monkeypatch.setattr(background_writes, "MIN_BACKGROUND_COUNT", 1)
+    remainder = asyncio.get_running_loop().create_future()
+    with contextlib.closing(BackgroundWriter()) as writer:
+        writer.write_series(np.array([2**31 - 1], np.int32), 1, b"x", remainder.set_result)
+        assert await remainder == 0
 
 
 def test_a_series_takes_only_whole_small_batches_of_its_own_connections():
