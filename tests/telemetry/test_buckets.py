@@ -5,7 +5,7 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
-from gridtwin.model.sensors import MAX_READING_AGE_US, Position, Readings
+from gridtwin.model.sensors import MAX_READING_AGE_US, Position, Quality, Readings
 from gridtwin.telemetry.buckets import find_changes
 from gridtwin.telemetry.layout import BUCKET_SHIFT
 from gridtwin.telemetry.table import ADVANCE_STEP_US, stagger_times
@@ -37,6 +37,17 @@ def test_changes_are_counted_alike_in_any_order_and_after_any_gap(span_s):
             arrays.buckets, arrays.earlier_reports, arrays.status_index[sensor], NOW_US - MAX_READING_AGE_US
         )
         assert changes == count_changes(times_us, positions)
+
+
+def test_released_arrays_equal_new_ones():
+    table, random = create_table([]), np.random.default_rng(1)
+    sensors = np.repeat(np.arange(len(table.layout.is_breaker)), 60)
+    times_us = NOW_US - random.integers(20_000_000, size=len(sensors))
+    qualities = random.choice([0, 0, int(Quality.FUTURE)], len(sensors))
+    table.add_readings(Readings(sensors, times_us, random.integers(1, 3, len(sensors)), qualities))
+    fresh, names = table.layout.create_arrays(), ["slots", "marks", "buckets", "earlier_reports", "seen_positions"]
+    assert all(getattr(table.arrays, name).tobytes() != getattr(fresh, name).tobytes() for name in names)
+    assert [array.tobytes() for array in table.release_arrays()[:-2]] == [array.tobytes() for array in fresh[:-2]]
 
 
 def test_staggered_times_trail_by_less_than_a_step_and_advance_few_areas_at_once():
