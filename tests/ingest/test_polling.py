@@ -111,6 +111,15 @@ async def test_an_incomplete_series_is_completed_without_another_write(monkeypat
         assert await remainder == 0
 
 
+def test_only_a_batch_between_the_rounds_requests_one():
+    request_round = Mock()
+    collector = GroupCollector(Mock(), request_round)
+    for scheduled_s, call_count in ((1.0, 0), (np.inf, 1)):
+        collector.scheduled_s = scheduled_s
+        collector.batch_handler(Mock(), encode_batch(Batch(b"", 1), 0, 1))
+        assert request_round.call_count == call_count
+
+
 def test_a_series_takes_only_whole_small_batches_of_its_own_connections():
     committer = Mock()
     collector = GroupCollector(committer)

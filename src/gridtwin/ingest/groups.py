@@ -1,7 +1,9 @@
 """Collects the batches of one group commit."""
 
 import itertools
+import math
 import time
+from collections.abc import Callable
 
 import numpy as np
 
@@ -41,7 +43,9 @@ def count_whole_batches(data: ByteArray, offsets: IndexArray, counts: IndexArray
 class GroupCollector:
     """Collects batches until `commit_group` is called, or until MAX_GROUP_BYTES."""
 
-    def __init__(self, committer: Committer) -> None:
+    def __init__(self, committer: Committer, request_round: Callable[[], object] = bool) -> None:
+        """`request_round` is called for a batch that a connection had deferred, since no socket announces it."""
+        self._request_round = request_round
         self.scheduled_s = 0.0
         """When the present round of reading was due; infinite between the rounds."""
         self.active_connections: set[GatewayConnection] = set()
@@ -79,6 +83,8 @@ class GroupCollector:
             connection, message, self.scheduled_s
         ):
             return
+        if self.scheduled_s == math.inf:
+            self._request_round()
         self._connections.append(connection)
         self._chunks.append(message)
         self._size += len(message)

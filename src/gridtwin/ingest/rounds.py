@@ -25,7 +25,7 @@ class RoundTimer:
     def expedite_rounds(self, duration_s: float) -> None:
         until_s = time.monotonic() + min(duration_s, MAX_EXPEDITED_DURATION_S)
         self._expedited_until_s = max(self._expedited_until_s, until_s)
-        self._wake_up()
+        self.wake_up()
 
     def is_expedited(self) -> bool:
         return time.monotonic() < self._expedited_until_s
@@ -34,7 +34,7 @@ class RoundTimer:
         """Return the monotonic time at which the next round was due. Without input, wait up to `max_idle_s`."""
         if not poller.had_input:
             loop, descriptor = asyncio.get_running_loop(), poller.selector.fileno()
-            loop.add_reader(descriptor, self._wake_up)
+            loop.add_reader(descriptor, self.wake_up)
             try:
                 await self._sleep(max_idle_s)
             finally:
@@ -59,12 +59,13 @@ class RoundTimer:
     async def _sleep(self, duration_s: float) -> None:
         loop = asyncio.get_running_loop()
         self._wakeup = loop.create_future()
-        timer = loop.call_later(duration_s, self._wake_up)
+        timer = loop.call_later(duration_s, self.wake_up)
         try:
             await self._wakeup
         finally:
             timer.cancel()
 
-    def _wake_up(self) -> None:
+    def wake_up(self) -> None:
+        """End the wait for input. The next round still keeps its interval."""
         if self._wakeup is not None and not self._wakeup.done():
             self._wakeup.set_result(None)
