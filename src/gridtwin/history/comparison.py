@@ -10,7 +10,7 @@ from gridtwin.estimation.parameters import STEP_SIGMAS
 from gridtwin.model.frame import Frame, QuantityFlag
 from gridtwin.model.gateways import DELIVERY_ALLOWANCE_US
 from gridtwin.model.sensors import FIRST_BRANCH_KIND, MAX_FLUSH_INTERVAL_S, SensorKind
-from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS, State, concatenate_records
+from gridtwin.model.state import BRANCH_COLUMNS, BUS_COLUMNS, State, concatenate_records, put_records
 from gridtwin.model.system import System, list_area_rows
 from gridtwin.model.validation import find_home_buses
 
@@ -36,7 +36,7 @@ class FusedReadings:
 
     def get_cells(self, state: State) -> RecordArray:
         cells, is_on_branch = state.buses.take(self.cell, mode="clip"), self.cell >= state.buses.size
-        cells[is_on_branch] = state.branches.take(self.cell[is_on_branch] - state.buses.size)
+        put_records(cells, is_on_branch, state.branches.take(self.cell[is_on_branch] - state.buses.size))
         rows = np.flatnonzero(self.mva_per_ka)
         active, reactive = cells[rows], state.branches.take(self.cell[rows] + 1 - state.buses.size)
         voltage = state.buses[self.bus[rows], 0]

@@ -19,7 +19,7 @@ from gridtwin.history.estimator import (
 )
 from gridtwin.model.frame import Evidence, Frame
 from gridtwin.model.sensors import MAX_READING_AGE_US
-from gridtwin.model.state import State, allocate_state, concatenate_records
+from gridtwin.model.state import State, allocate_state, concatenate_records, put_records
 from gridtwin.model.system import System
 from gridtwin.topology.groups import SwitchGroups, has_topology
 from gridtwin.topology.injections import InjectionMemory
@@ -134,14 +134,14 @@ class ReducedPastEstimate(PastEstimate):
         reduced = super().compute_state(self._reduce_earlier_frames(earlier_frames), latest)
         reduction, system, states = self._reduction, self._reduction.groups.system, {}
         memory = InjectionMemory(reduction.groups)
-        memory.records[:] = self._injections
+        put_records(memory.records, slice(None), self._injections)
         whole = allocate_state(len(system.grid.buses), len(system.grid.branches), len(system.breakers))
         parts = zip(split_state(reduction.system, reduced), split_state(system, whole), strict=True)
         for area, (part, view) in enumerate(parts):
             frame, base = self._whole_frames.get(area), self._base_areas.get(area)
             state = reduction.expand_state(area, part, frame, self.time_us, self._needs, memory, base)
             for source, target in zip(get_tables(state), get_tables(view), strict=True):
-                target.view(np.uint8)[:] = source.view(np.uint8)  # NumPy would copy field by field.
+                put_records(target, slice(None), source)
             states[area] = replace(view, rejections=state.rejections, settings=state.settings)
         outages = reduction.groups.outages
         outages.withhold_unproven_outages(states, outages.find_regions(states, self._whole_frames))

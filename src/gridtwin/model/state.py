@@ -1,5 +1,6 @@
 """The labelled estimate of one area, or of consecutive areas."""
 
+import functools
 from collections.abc import Sequence
 from dataclasses import dataclass, field, fields
 from enum import IntEnum, IntFlag
@@ -145,15 +146,26 @@ def create_unknown_area_state(partition: Partition, area: int) -> State:
     return create_unknown_state(*(int(start[area + 1] - start[area]) for start in starts))
 
 
+@functools.cache
+def _get_opaque_dtype(item_bytes: int) -> np.dtype[np.void]:
+    return np.dtype((np.void, item_bytes))
+
+
+def put_records(table: RecordArray, rows: RecordArray | slice, records: RecordArray) -> None:
+    """Do `table[rows] = records`, as fast as `concatenate_records` copies."""
+    opaque = _get_opaque_dtype(table.itemsize)
+    table.view(opaque)[rows] = records.view(opaque)
+
+
 def concatenate_records(parts: Sequence[RecordArray]) -> RecordArray:
     # NumPy copies padded records field by field, and opaque items ten times faster.
-    opaque = np.dtype((np.void, parts[0].itemsize))
+    opaque = _get_opaque_dtype(parts[0].itemsize)
     return np.concatenate([part.view(opaque) for part in parts]).view(parts[0].dtype)
 
 
 def take_records(table: RecordArray, rows: RecordArray) -> RecordArray:
     """Return `table[rows]` for an array of indices, as fast as `concatenate_records` copies."""
-    return table.view(np.dtype((np.void, table.itemsize))).take(rows, axis=0).view(table.dtype)
+    return table.view(_get_opaque_dtype(table.itemsize)).take(rows, axis=0).view(table.dtype)
 
 
 def concatenate_states(states: Sequence[State]) -> State:

@@ -11,7 +11,7 @@ import numpy as np
 from gridtwin.arrays import BoolArray, RecordArray
 from gridtwin.model.frame import NO_AGE_US
 from gridtwin.model.sensors import MAX_READING_AGE_US
-from gridtwin.model.state import Label, Reason, State, ValueFlag
+from gridtwin.model.state import Label, Reason, State, ValueFlag, concatenate_records
 
 
 def _find_expiring_rows(table: RecordArray, display_age_us: int) -> BoolArray:
@@ -21,7 +21,7 @@ def _find_expiring_rows(table: RecordArray, display_age_us: int) -> BoolArray:
 
 
 def _withhold_rows(table: RecordArray, is_old: BoolArray, **values: float) -> RecordArray:
-    table = table.copy()
+    table = concatenate_records([table])
     for name, value in (values | {"label": Label.UNKNOWN, "reason": Reason.NO_EVIDENCE, "flags": 0}).items():
         table[name][is_old] = value
     return table

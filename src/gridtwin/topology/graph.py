@@ -115,6 +115,21 @@ class SwitchGraph:
         self.switches = self._create_switches(end_nodes)
         self.nodes, self.links = self._create_nodes(end_nodes)
 
+    def share_tables(self, other: "SwitchGraph") -> None:
+        """Use those tables of `other` that equal this graph's. They do if no switch has a meter or joins two areas."""
+        for name in (
+            "bus_group",
+            "node_bus",
+            "_bus_node",
+            "switch_branch",
+            "switch_breaker",
+            "switch_group",
+            "switches",
+            "links",
+        ):
+            if getattr(self, name).tobytes() == getattr(other, name).tobytes():
+                setattr(self, name, getattr(other, name))
+
     def _create_switches(self, end_nodes: IndexArray) -> RecordArray:
         partition, branches, rows = self.system.partition, self.system.grid.branches, self.switch_branch
         switches = np.zeros(len(rows), layout.SWITCH_DTYPE)

@@ -67,6 +67,7 @@ class SwitchGroups(SwitchGraph):
         is_normal = is_switch & self._is_end_closed.all(axis=1)
         normal_component = find_components(len(grid.buses), *self._ends[is_normal].T)[1]
         super().__init__(system, is_switch, component, np.bincount(component, minlength=count) > 1)
+        self.share_tables(self.switchyards)
         self.group_breaker: IndexArray = self.switch_breaker[
             find_group_maxima(self.switch_group, 1 - is_manual[self.switch_breaker])
         ]
@@ -79,6 +80,7 @@ class SwitchGroups(SwitchGraph):
         """For each group, the nodes that count toward a limit on expansions."""
         self.can_split = self._find_splittable_groups()
         """False for a group in which a wrong status can only cut off single terminals, as its bay breakers do."""
+        del self._ends, self._end_breakers, self._is_end_closed
 
     def _index_sensors(self) -> None:
         """Derive what every reduction needs of the sensors."""
@@ -93,7 +95,7 @@ class SwitchGroups(SwitchGraph):
         self.sensor_element: IndexArray = starts[ELEMENT_TYPES[sensors.kind]] + sensors.element_index
         """A row of the tables of all ElementTypes, concatenated."""
         is_status, targets = sensors.kind == SensorKind.BREAKER, system.sensor_target_index
-        self.statuses = np.flatnonzero(is_status)[np.argsort(targets[is_status], kind="stable")]
+        self.statuses = np.flatnonzero(is_status)[np.argsort(targets[is_status], kind="stable")].astype(np.int32)
         self.status_start = compute_group_starts(targets[is_status], len(system.breakers))
         """For each breaker, its first item of `statuses`, which are sensors."""
         self.quantity_sensor = np.zeros(len(system.quantities), np.int32)
