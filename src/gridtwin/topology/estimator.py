@@ -35,8 +35,8 @@ RETENTION_US = 60_000_000
 MAX_IDLE_SHARE = 0.002
 MAX_IDLE_COUNT = 8
 """More needlessly expanded groups than both of these cost more in half a minute than a change of the reduced system."""
-MAX_EXPANDED_NODE_COUNT = 20_000
-"""In the areas of one worker. They take up to 4 kB each, in two variants. Further groups stay compact, and unknown."""
+MAX_EXPANDED_NODE_COUNT = 12_000
+"""In the areas of one worker. They take up to 20 kB each, in two variants. Further groups stay compact."""
 SPARE_AREA_DELAY_US = 20_000_000
 """A variant that has lasted this long gets the neighbouring workers' areas too, which take twice as long as its own."""
 MAX_IMMEDIATE_BUS_COUNT = 300
