@@ -77,7 +77,9 @@ def test_last_readings_of_silent_gateways_require_no_estimate():
 
     def expire_statuses(_, frames):
         for frame in frames:
-            frame.gateway_age_us[:], frame.breakers["evidence"] = 4_000_000, Evidence.EXPIRED
+            frame.gateway_age_us[:] = frame.breakers["evidence_age_us"] = 4_500_000
+            frame.quantities["newest_age_us"] = frame.quantities["oldest_age_us"] = 4_500_000
+            frame.breakers["evidence"] = Evidence.EXPIRED
         return frames
 
     results = workers.run(4, edit_frames=expire_statuses)

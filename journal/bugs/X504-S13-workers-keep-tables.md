@@ -1,0 +1,11 @@
+# X504, S13: workers kept reduced grids and areas that they no longer used
+
+**Found by** an independent, model-run test (X504: bad statuses and a crash took a worker to 2.3 GiB, where it stayed), and by the soak (S13).
+
+**Cause.** Old reduced grids were freed only in idle time, the tables of every area that a worker had ever solved stayed, freed memory stayed in the heap, and nothing limited the expanded groups.
+
+**Fix.** Each attempt frees a part of the old grid, and the next one is built only afterwards. Former areas are discarded after 16 parts. A worker expands at most 12,000 nodes; splits and crew reports come first.
+
+**Cost.** Beyond the limit, groups stay compact and partly unknown. [The figures](../node-breaker-memory.md#workers).
+
+**Tests.** tests/topology/test_memory.py, and `test_workers_discard_the_areas_that_they_no_longer_have` in tests/versions/test_protocol_simulation.py.
