@@ -25,8 +25,8 @@ The share of 30 s in which seven analog points of lib60870 had a good newest rea
 | 8 | Yes | Yes | Round trip 0.7 s | 61% | 70%*; 0.5.0 had 72% |
 | 40 | Yes | No | No termination; the breakers | 0% | 100% |
 
-\* An event was still compared with a poll that had not been stored. That was corrected after this run.
-A second run, at a load average of 90, says nothing about the rules: 0.5.0 had 0 to 89% in it, and this code 0 to 90%, mostly less.
+\* An event was still compared with a poll that had not been stored. With that corrected, a run of six cases gave 100% for the three busy timed ones, and 76% at the long round trip, where 0.5.0 had 79%.
+In a run on starved cores, at a load average of 90, 0.5.0 had 0 to 89% and this code 0 to 90%, in 11 of 17 cases over 5 points less.
 
 **The simulation** now keeps a device's queued answers across connections. Of 100 new IEC 104 schedules, the old code failed 2, and the new code none. One of the two was traced, so both are now regression tests.
 
@@ -39,7 +39,7 @@ A second run, at a load average of 90, says nothing about the rules: 0.5.0 had 0
 - Quality 64 for the tolerated events: the client voids the present value for such a reading with an old time. They have quality 2.
 - Flushing D654's end later (on paper): until then, a past state could use the value without limit.
 
-**Tests.** `tests/connectors/test_rules.py`, `test_iec104.py`, `test_simulation.py` and `test_service.py`.
+**Tests.** `tests/connectors/test_rules.py`, `test_iec104.py`, `test_simulation.py` and `test_service.py`. The reproductions of D501, D503, D504, D505, D607 and D651 held on the final code, in one run each.
 
 **Cost.** One more interrogation after most reconnections. A polled value can stay for 2.4 s, plus a tick, beside events that are within 5 median changes of it. A point takes 32 more bytes. CPU time was not measured.
 

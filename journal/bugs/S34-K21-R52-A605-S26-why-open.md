@@ -13,7 +13,7 @@ their events, where the device's overflow would lose more.
 its store could mark its acknowledgements as provisional, and a gateway could keep those readings spooled until a node with a store confirms them. That changes the wire protocol, and a long outage of the store would fill spools.
 
 **A605.** The intact centre may keep a report only if it had every lost entry. Its `copied_until_us` cannot show that, because the first pull after the loss moves it over the gap. The withdrawal would have to carry the times
-of the lost overrides, which a tombstone often has. The partner could then check that it has each, and write a record that reinstates the report at both centres.
+of the lost overrides, which a tombstone often has. The partner could then check that it has each, and write a record that reinstates the report at both centres. `tests/known_bugs/test_accepted_loss.py` shows the bug.
 
 **S26.** A row group holds a few gateways for much of the segment's time, and an entry holds many gateways for an instant. So a damaged group touches nearly every entry, and a tombstone stands for whole entries.
 Salvaging the other groups helps no query until a tombstone can name gateways.
