@@ -147,14 +147,19 @@ def test_a_current_that_grows_tenfold_at_a_resynchronization_is_confirmed():
     assert state.rejections["sensor_index"].tolist() == []
 
 
-@pytest.mark.parametrize(("has_report", "expected_label"), [(True, Label.INFERRED), (False, Label.UNKNOWN)])
-def test_a_bus_without_readings_is_de_energized_only_behind_an_open_breaker(has_report, expected_label):
+@pytest.mark.parametrize(
+    ("omitted_kinds", "expected_label"),
+    [((), Label.INFERRED), (range(4, 7), Label.UNKNOWN), (range(4, 8), Label.UNKNOWN)],
+    ids=["status and meter", "status", "neither"],
+)
+def test_a_bus_without_readings_is_de_energized_only_behind_a_measured_opening(omitted_kinds, expected_label):
     system = create_system(300, 4)
     bus, branch, side = find_leaf(create_case(system), [SensorKind.P_FLOW_MW])
     case = create_case(system, open_ends=[(branch, 1 - side)])
     case.is_present &= case.home_bus != bus
-    case.is_present[case.find_sensors(range(4, 7) if has_report else range(4, 8), branch)] = False
+    case.is_present[case.find_sensors(omitted_kinds, branch)] = False
     state = case.estimate()
+    assert (state.energized["reason"][bus] == Reason.REPORTED_DEAD) == (len(omitted_kinds) == 3)
     assert state.energized[bus][["value", "label"]].tolist() == (0, expected_label)
     assert state.buses["label"][bus, 0] == expected_label
 

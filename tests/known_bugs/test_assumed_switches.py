@@ -9,8 +9,6 @@ from tests.topology.scenarios import run_scenario
 @pytest.mark.parametrize(
     "seed",
     [
-        pytest.param(13213, id="outdated crew report of an unmetered load beside an unmetered generator"),
-        pytest.param(13801, id="stuck open status of such a load"),
         pytest.param(3006, id="a stuck open status proves the closing of the other selector"),
     ],
 )

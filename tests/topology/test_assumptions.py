@@ -128,7 +128,9 @@ def test_assumed_opening_in_another_area_proves_no_outage_of_a_tie(has_bypass):
     frames = dict(enumerate(edit_frames(case, case.get_frames())))
     past = create_past_estimate(system, case.as_of_us, frames, [Version(base_case.as_of_us, base)]).compute_state({})
     for item in [past, *(item for _, item in results)] if has_bypass else [past, state]:
-        assert (item.energized["reason"][nodes] == Reason.DE_ENERGIZED).tolist() == [not has_bypass] * 2
+        assert (item.energized["reason"][nodes] != Reason.DE_ENERGIZED).all()
+    for item in (past, state):
+        assert (item.energized["reason"][nodes] == Reason.REPORTED_DEAD).tolist() == [not has_bypass] * 2
 
 
 def test_assumed_closing_of_a_generator_withholds_only_its_own_outage():

@@ -123,9 +123,12 @@ def test_assumed_opening_proves_no_outage():
         if node in (system.grid.branches.from_bus_index[row], system.grid.branches.to_bus_index[row])
     ]
     case = create_switched_case(system, operated)
-    assert estimate_offline(case).energized[node]["reason"] == Reason.DE_ENERGIZED
+    assert estimate_offline(case).energized[node]["reason"] == Reason.REPORTED_DEAD
     case = create_switched_case(remove_statuses(system, [selector]), operated)
-    assert estimate_offline(case).energized[node]["label"] == Label.UNKNOWN
+    assert estimate_offline(case).energized[node][["label", "reason"]].tolist() == (
+        Label.UNKNOWN,
+        Reason.TOPOLOGY_UNKNOWN,
+    )
 
 
 def test_manual_point_on_a_branch_end_of_a_bus_branch_grid():

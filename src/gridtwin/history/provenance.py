@@ -44,7 +44,7 @@ REASON_EXPLANATIONS = {
     Reason.NO_EVIDENCE: "Neither a usable report nor the flows determine the position.",
     Reason.CONTRADICTED: "Other readings contradict it.",
     Reason.OVERRIDE: "An operator entered a crew's report of this position.",
-    Reason.REPORTED_DEAD: "One gateway's exact zeros report an outage, but failed inputs would read the same.",
+    Reason.REPORTED_DEAD: "No measurement confirms the reported outage, so the element may be live.",
     Reason.ASSUMED: "The switch has no sensor and no crew report, so the estimate assumes its normal position.",
 }
 FLAG_EXPLANATIONS = {

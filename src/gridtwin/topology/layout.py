@@ -92,7 +92,7 @@ reported opening, or 0. `is_outdated` says that the latest state does not show `
 VISIT_DTYPE = _create_dtype(
     "component parent parent_switch number low cursor visited_node possible_component "
     "terminal_count terminal section first_count second_count degree",
-    "is_marked is_needed has_unknown_switch",
+    "is_marked is_needed has_unknown_switch has_unmeasured_outage",
 )
 """The depth-first search's record of a node. A `component` is its lowest node, whose record has the component's
 `terminal_count`, last `terminal`, and the `section` of which it is the main component. `visited_node` is the node

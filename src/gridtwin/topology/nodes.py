@@ -5,6 +5,7 @@ from typing import Any
 
 from gridtwin.arrays import RecordArray
 from gridtwin.estimation.compilation import compile_helper, compile_inline
+from gridtwin.estimation.measurements.readings import DEAD_VOLTAGE_PU
 from gridtwin.estimation.publication.confirmation import MIN_POWER_ERROR_MW
 from gridtwin.model.frame import QuantityFlag
 from gridtwin.topology.cells import (
@@ -118,6 +119,32 @@ def withhold_reported_outages(group: Group, state: StateTables, is_reported_dead
 
 
 @compile_inline
+def withhold_unmeasured_outages(group: Group, scratch: Scratch, state: StateTables) -> None:
+    """Label as reported dead the components that one wrong report could leave live. It follows `write_nodes`."""
+    visits = scratch.visits
+    for index in range(len(group.nodes)):
+        bus = group.nodes[index].bus
+        if visits[visits[index].component].has_unmeasured_outage and state.energized[bus].label:
+            withhold_voltage(state, bus, REPORTED_DEAD)
+            for cell in state.buses[bus, 2:]:
+                cell.reason = DETERMINED if cell.reason == DE_ENERGIZED else cell.reason
+    for terminal in group.terminals:
+        if terminal.kind == RESIDENT and visits[visits[terminal.node].component].has_unmeasured_outage:
+            withhold_node(state, group.nodes[terminal.node].bus, REPORTED_DEAD)
+
+
+@compile_inline
+def _is_opening_measured(reduced: StateTables, breaker: Any) -> bool:
+    """Return whether a meter would show the charging of the branch if only `breaker` were closed."""
+    return bool(reduced.breakers[breaker].label and reduced.breakers[breaker].flags & CRITICAL == 0)
+
+
+@compile_inline
+def _is_section_dead(group: Group, terminal: RecordArray, reduced: StateTables) -> bool:
+    return bool(reduced.buses[group.sections[terminal["section"]].bus, 0].value == 0)
+
+
+@compile_inline
 def _write_outage(state: StateTables, bus: int, age_us: int) -> None:
     write_value(state.buses[bus, 0], 0.0, 0.0, DE_ENERGIZED, 0)
     write_unknown(state.buses[bus, 1], DE_ENERGIZED)
@@ -125,8 +152,11 @@ def _write_outage(state: StateTables, bus: int, age_us: int) -> None:
 
 
 @compile_helper
-def _write_open_end(terminal: RecordArray, reduced: StateTables, state: StateTables, bus: int, age_us: int) -> None:
-    """Write the voltage of a component that only the branch of `terminal` can supply."""
+def _write_open_end(terminal: RecordArray, reduced: StateTables, state: StateTables, bus: int, age_us: int) -> bool:
+    """Write the voltage of a component that only the branch of `terminal` can supply.
+
+    Return whether a meter or a copied bus confirms what the far end's position implies.
+    """
     far_position = CLOSED if terminal["is_far_closed"] else OPEN
     if terminal["far_breaker"] >= 0:
         far_position = reduced.breakers[terminal["far_breaker"]].position
@@ -151,6 +181,8 @@ def _write_open_end(terminal: RecordArray, reduced: StateTables, state: StateTab
             voltage.sigma = math.hypot(voltage.sigma, 0.05 * (terminal["voltage_ratio"] - 1))
             voltage.value *= terminal["voltage_ratio"]
             angle.value += terminal["shift_deg"]
+    far_breaker = terminal["far_breaker"]
+    return bool(far_position != OPEN or far_breaker < 0 or _is_opening_measured(reduced, far_breaker))
 
 
 @compile_helper
@@ -167,12 +199,15 @@ def _write_isolated_component(
     first, bus = scratch.visits[component], group.nodes[component].bus
     terminal = group.terminals[first.terminal if first.terminal_count else 0]
     is_open = first.terminal_count == 0 or scratch.bays[first.terminal].published == OPEN
+    is_measured = False
     if first.terminal_count == 1 and terminal.kind == SATELLITE and is_open:
         _copy_voltage(reduced, terminal.bus, state, bus)
+        is_measured = True
     elif first.terminal_count > 1 or first.has_unknown_switch or not is_open:
         withhold_voltage(state, bus, TOPOLOGY_UNKNOWN)
     elif first.terminal_count == 1 and terminal.kind == BRANCH_END:
-        _write_open_end(terminal, reduced, state, bus, age)
+        is_measured = _write_open_end(terminal, reduced, state, bus, age)
+        is_measured &= _is_opening_measured(reduced, terminal.breaker) or _is_section_dead(group, terminal, reduced)
     elif first.terminal_count == 0:
         _write_outage(state, bus, age)
     else:
@@ -181,12 +216,14 @@ def _write_isolated_component(
             withhold_voltage(state, bus, TOPOLOGY_UNKNOWN)
         else:
             _write_outage(state, bus, age)
+        is_measured = is_usable(readings.quantities, terminal.p_row) or _is_section_dead(group, terminal, reduced)
     voltage, need = state.buses[bus, 0], 0
     for node in range(component, len(group.nodes)):
         row = group.nodes[node].voltage_row
         if row < 0 or scratch.visits[node].component != component or group.nodes[node].is_satellite:
             continue
         reading = readings.quantities[row]
+        is_measured |= reading.value < DEAD_VOLTAGE_PU
         limit = DISAGREEMENT_SIGMAS * math.sqrt(reading.variance + voltage.sigma**2)
         if voltage.value == 0 and reading.flags & _ZERO:
             withhold_voltage(state, bus, REPORTED_DEAD)
@@ -195,6 +232,7 @@ def _write_isolated_component(
             need = SUSPECT
         elif voltage.reason == TOPOLOGY_UNKNOWN and reading.value > LIVE_VOLTAGE_PU and terminal.kind != BRANCH_END:
             need = SUSPECT  # A generator may supply the component.
+    first.has_unmeasured_outage = voltage.value == 0 and not is_measured
     return max(need, USEFUL * (voltage.label == 0))
 
 
@@ -297,7 +335,7 @@ def write_nodes(
     visits, need = scratch.visits, 0
     for index in range(len(group.nodes)):
         node, component = group.nodes[index], visits[index].component
-        bus, section = node.bus, visits[component].section
+        bus, section, visits[index].has_unmeasured_outage = node.bus, visits[component].section, False
         if section >= 0 and scratch.mains[section].is_valid:
             _copy_voltage(reduced, group.sections[section].bus, state, bus)
         elif section >= 0:

@@ -11,7 +11,15 @@ from gridtwin.arrays import RecordArray
 from gridtwin.estimation.compilation import compile_entry, compile_helper, compile_inline, widen_integer
 from gridtwin.estimation.measurements.readings import DEAD_VOLTAGE_PU
 from gridtwin.model.frame import QuantityFlag
-from gridtwin.topology.cells import DE_ENERGIZED, DETERMINED, INFERRED, REPORTED_DEAD, TOPOLOGY_UNKNOWN, write_unknown
+from gridtwin.topology.cells import (
+    CONTRADICTED,
+    DE_ENERGIZED,
+    DETERMINED,
+    INFERRED,
+    REPORTED_DEAD,
+    TOPOLOGY_UNKNOWN,
+    write_unknown,
+)
 from gridtwin.topology.frames import is_usable
 from gridtwin.topology.layout import CLOSED, OPEN, UNKNOWN
 from gridtwin.topology.nodes import withhold_voltage
@@ -34,7 +42,7 @@ BUS_DTYPE = np.dtype(
 TIE_DTYPE = np.dtype([("tie", "<i4"), ("root", "<i4"), ("flags", "u1")])
 """One end of a tie. `root` is -1 if no supply can cross this end. An end at a live bus has no record."""
 
-HAS_OUTAGE, HAS_SUPPLY, HAS_UNKNOWN_SWITCH, HAS_ZERO = 1, 2, 4, 8
+HAS_OUTAGE, HAS_SUPPLY, HAS_UNKNOWN_SWITCH, HAS_ZERO, HAS_CONTRADICTION = 1, 2, 4, 8, 16
 UNPROVEN = HAS_OUTAGE | HAS_SUPPLY | HAS_UNKNOWN_SWITCH
 _ZERO = int(QuantityFlag.ZERO)
 
@@ -42,6 +50,12 @@ _ZERO = int(QuantityFlag.ZERO)
 @compile_inline
 def _is_live(state: StateTables, bus: int) -> bool:
     return bool(state.energized[bus].label != 0 and state.energized[bus].value)
+
+
+@compile_inline
+def _has_outage(state: StateTables, bus: int) -> bool:
+    """`bus` is not live."""
+    return bool(state.energized[bus].label != 0 or state.energized[bus].reason == REPORTED_DEAD)
 
 
 @compile_inline
@@ -101,7 +115,7 @@ def find_regions(
         if not bus.is_member:
             continue
         root = buses[bus.root]
-        root.flags |= HAS_OUTAGE * (state.energized[index].label != 0) | HAS_SUPPLY * bus.is_source
+        root.flags |= HAS_OUTAGE * _has_outage(state, index) | HAS_SUPPLY * bus.is_source
         if is_usable(quantities, bus.voltage_row):
             reading = quantities[bus.voltage_row]
             root.flags |= HAS_SUPPLY * (reading.value > LIVE_VOLTAGE_PU) | HAS_ZERO * (reading.flags & _ZERO != 0)
@@ -111,6 +125,9 @@ def find_regions(
             if near >= 0 and buses[near].is_member and _get_position(edge, state) != OPEN:
                 position, has_supply = _get_position(edge, state), far >= 0 and _is_live(state, far)
                 buses[buses[near].root].flags |= HAS_UNKNOWN_SWITCH * (position == UNKNOWN) | HAS_SUPPLY * has_supply
+                for row in edge.breaker:
+                    is_contradicted = row >= 0 and state.breakers[row].reason == CONTRADICTED
+                    buses[buses[near].root].flags |= HAS_CONTRADICTION * is_contradicted
     count = 0
     for edge in edges:
         if min(edge.bus[0], edge.bus[1]) >= 0:
@@ -139,8 +156,10 @@ def _withhold_implied_zeros(cells: RecordArray) -> None:
 def withhold_unproven_outages(edges: RecordArray, buses: RecordArray, state: StateTables) -> None:
     """Withhold the outages of the UNPROVEN regions, and the powers of 0 that only such an outage implies."""
     for index, bus in enumerate(buses):
-        if _is_unproven(buses, index) and state.energized[index].label != 0:
-            withhold_voltage(state, index, REPORTED_DEAD if buses[bus.root].flags & HAS_ZERO else TOPOLOGY_UNKNOWN)
+        if _is_unproven(buses, index) and _has_outage(state, index):
+            # The estimator contradicts the statuses around a gateway's exact zeros, which need not be voltages.
+            is_reported = buses[bus.root].flags & (HAS_ZERO | HAS_CONTRADICTION * (state.energized[index].label == 0))
+            withhold_voltage(state, index, REPORTED_DEAD if is_reported else TOPOLOGY_UNKNOWN)
             for cell in state.buses[index, 2:]:
                 cell.reason = DETERMINED if cell.reason == DE_ENERGIZED and cell.label else cell.reason
             if bus.has_injection:

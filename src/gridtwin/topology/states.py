@@ -42,6 +42,7 @@ from gridtwin.topology.nodes import (
     mark_borders,
     validate_sections,
     withhold_reported_outages,
+    withhold_unmeasured_outages,
     write_nodes,
 )
 from gridtwin.topology.positions import (
@@ -98,6 +99,7 @@ def _expand_group(
     for section in group.sections:
         is_reported_dead |= reduced.energized[section.bus].reason == REPORTED_DEAD
     withhold_reported_outages(group, state, is_reported_dead)
+    withhold_unmeasured_outages(group, scratch, state)
     sum_outflows(group, scratch, readings, reduced, state)
     has_report = has_closing = False
     for index in range(len(group.switches)):

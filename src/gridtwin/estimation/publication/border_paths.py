@@ -69,7 +69,8 @@ def _describe_end(
     is_current = gateway < 0 or not is_withheld[gateway]
     is_idle = is_current and is_usable(row) and not is_refuted(row.measured, 1 / row.reading_weight, 0.0)
     record["closed_ms"], record["has_flow"] = age_ms, is_current and is_refuted(flow[0], flow[2], 0.0)
-    record["open_ms"] = 0 if is_idle else age_ms if end.report == OPEN else NO_AGE_MS
+    # 0 is reserved for a meter and the model; see `unmeasured_outages`.
+    record["open_ms"] = 0 if is_idle else max(age_ms, end.breaker >= 0) if end.report == OPEN else NO_AGE_MS
 
 
 @compile_inline

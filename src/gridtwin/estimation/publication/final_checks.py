@@ -19,6 +19,7 @@ from gridtwin.estimation.publication.overdue_searches import SearchWaits, clear_
 from gridtwin.estimation.publication.status_latch import StatusLatches, withhold_doubted_reports
 from gridtwin.estimation.publication.supply_paths import withhold_unsupported_energization
 from gridtwin.estimation.publication.unchecked import flag_unchecked_values
+from gridtwin.estimation.publication.unmeasured_outages import withhold_unmeasured_outages
 from gridtwin.model.catalog import list_element_keys
 from gridtwin.model.state import State
 from gridtwin.model.system import System
@@ -112,6 +113,7 @@ def check_state(
     withhold_unsupported_energization(
         checks._tables, tie_table, checks._paths, is_grid_silent, state, checks._nearer_ages_us, checks._is_isolated
     )
+    withhold_unmeasured_outages(checks._tables, tie_table, checks._paths, state)
     if checks._widens_sigmas:
         if is_live:
             clear_buses(checks.waits, tie_table, buses, checks._confirmation.search_waits_us)

@@ -114,6 +114,24 @@ def _find_unproven_buses(tables: Tables) -> BoolArray:
     return is_unproven
 
 
+@compile_helper
+def withhold_outages(
+    tables: Tables, is_unproven: BoolArray, buses: RecordArray, energized: RecordArray, branches: RecordArray
+) -> None:
+    """Label the buses with `is_unproven` as reported dead, and withhold the flows that only their outage makes 0."""
+    for bus in range(tables.own_count):
+        if is_unproven[bus] and energized[bus].label != _UNKNOWN:
+            energized[bus].label, energized[bus].reason = _UNKNOWN, _REPORTED_DEAD
+            for column in range(CELLS_PER_ELEMENT):
+                withhold_value(buses[bus, column], _REPORTED_DEAD)
+    for branch in range(len(branches)):
+        if is_unproven[tables.ends[2 * branch].bus] or is_unproven[tables.ends[2 * branch + 1].bus]:
+            for column in range(CELLS_PER_ELEMENT):
+                if branches[branch, column].reason == _DE_ENERGIZED:
+                    withhold_value(branches[branch, column], _TOPOLOGY_UNKNOWN)
+                    withhold_value(branches[branch, LOADING_COLUMN], _TOPOLOGY_UNKNOWN)
+
+
 @compile_allocating
 def withhold_unproven_outages(
     tables: Tables, buses: RecordArray, energized: RecordArray, branches: RecordArray
@@ -128,15 +146,4 @@ def withhold_unproven_outages(
                 has_zero |= is_exact_zero(tables, row)
     if not has_zero:
         return
-    is_unproven = _find_unproven_buses(tables)
-    for bus in range(tables.own_count):
-        if is_unproven[bus] and energized[bus].label != _UNKNOWN:
-            energized[bus].label, energized[bus].reason = _UNKNOWN, _REPORTED_DEAD
-            for column in range(CELLS_PER_ELEMENT):
-                withhold_value(buses[bus, column], _REPORTED_DEAD)
-    for branch in range(len(branches)):
-        if is_unproven[tables.ends[2 * branch].bus] or is_unproven[tables.ends[2 * branch + 1].bus]:
-            for column in range(CELLS_PER_ELEMENT):
-                if branches[branch, column].reason == _DE_ENERGIZED:
-                    withhold_value(branches[branch, column], _TOPOLOGY_UNKNOWN)
-                    withhold_value(branches[branch, LOADING_COLUMN], _TOPOLOGY_UNKNOWN)
+    withhold_outages(tables, _find_unproven_buses(tables), buses, energized, branches)

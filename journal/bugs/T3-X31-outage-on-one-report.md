@@ -1,0 +1,22 @@
+# T3, X31: one wrong `open` showed live equipment as de-energized
+
+**Found by** the property test of random substations (2 of 5,000 seeds), and an independent, model-run test of failed input cards.
+
+**Symptom.** A status that is stuck at `open`, or an outdated crew report, isolated a load without a meter. It was de-energized, with the flag `critical`, while it was live.
+
+**Cause.** Reported openings on every path counted as a proof. Beside an unmetered generator no reading differs, so no search can find the fault.
+
+**Fix.** No estimator can decide this, so the label changes: such a bus is unknown with the reason `reported_dead`, which still raises `loss_of_supply`. An outage is confirmed by
+
+- a dead voltage, or a meter without power at a load, to which closed positions join the bus; or
+- for each opening towards a bus that may be live: a meter without power before a load, a second gateway or a crew at the branch's other end, or an inference from flows.
+
+`publication/unmeasured_outages.py` checks the estimator's buses, and `topology/nodes.py` the isolated nodes of compact groups. There, a line's end needs meters that
+would show its charging, since one wrong status would energize it without any active power.
+
+**Options.** Requiring a dead voltage always would make every tripped feeder without a voltage sensor `reported_dead`, although its meter confirms the status.
+Distrusting each closed tie to buses without a reading made the answer depend on the partition (`test_border_paths.py`); now that holds only for openings without a meter.
+
+**Test.** `tests/estimation/test_unmeasured_outages.py`, and four seeds in `tests/topology/test_random_substations.py`.
+
+**Open.** A wrong `open` before a metered load that draws no power. A wrong `closed` still shows dead nodes as live, and a stuck status can falsify an inferred position.
