@@ -220,3 +220,15 @@ def test_a_de_energized_bus_with_a_shunt_and_no_voltage_sensor_does_not_fail_its
         state = case.estimate(estimator, is_live=True)
         assert get_coverage(state) > 0.999
         assert state.buses["reason"][bus, 0] == Reason.DE_ENERGIZED
+
+
+def test_correct_breakers_are_not_listed_after_a_resynchronization():
+    system = create_system(1000, 16, has_angles=False)
+    is_inside, ends = find_island(False)
+    is_in_service = system.grid.generators.is_in_service & ~is_inside[system.grid.generators.bus_index]
+    estimator = Estimator(system)
+    create_case(system).estimate(estimator)
+    changes = [{"open_ends": ends, "is_generator_in_service": is_in_service}, {"open_ends": ends}, *[{}] * 14]
+    for step, change in enumerate(changes, 1):
+        state = create_case(system, step, time_s=step, **change).estimate(estimator, is_live=True)
+    assert state.rejections["sensor_index"].tolist() == []

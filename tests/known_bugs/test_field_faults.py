@@ -3,10 +3,8 @@
 import pytest
 
 from benchmarks.outside.cases import create_field, judge_states, replay_field
-from gridtwin.estimation.estimator import Estimator
 from tests.estimation.sensor_plans import create_plan_case
-from tests.estimation.support import create_case, create_system, get_coverage
-from tests.estimation.test_islands import find_island
+from tests.estimation.support import get_coverage
 from tests.estimation.test_sigma_coverage import measure_three_sigma_fraction
 from tests.support.instances import replay_seed
 
@@ -44,16 +42,3 @@ async def test_bursts_of_noise_keep_the_coverage():
 @pytest.mark.parametrize("seeds", [(100, 101), (103,)], ids=str)
 async def test_99_percent_of_the_values_are_within_three_sigmas(seeds):
     assert await measure_three_sigma_fraction("oscillating_load", seeds) >= 0.99
-
-
-@mark_open_bug("E32: correct breakers stay listed after a reported operation ends an unmetered line's flow")
-def test_correct_breakers_are_not_listed_after_a_resynchronization():
-    system = create_system(1000, 16, has_angles=False)
-    is_inside, ends = find_island(False)
-    is_in_service = system.grid.generators.is_in_service & ~is_inside[system.grid.generators.bus_index]
-    estimator = Estimator(system)
-    create_case(system).estimate(estimator)
-    changes = [{"open_ends": ends, "is_generator_in_service": is_in_service}, {"open_ends": ends}, *[{}] * 14]
-    for step, change in enumerate(changes, 1):
-        state = create_case(system, step, time_s=step, **change).estimate(estimator, is_live=True)
-    assert state.rejections["sensor_index"].tolist() == []

@@ -26,6 +26,16 @@ def _record_far_drop(fact: RecordArray, record: RecordArray, as_of_us: int) -> N
         fact["variance"] = (fact["step_size"] / (2 * MIN_DROP_SIGMAS)) ** 2
 
 
+@compile_helper
+def _has_reactive_flow(tables: Tables, index: int) -> bool:
+    """Return whether the estimate of Q at end `index` exceeds what an open branch could draw."""
+    row_index = 2 * (tables.flow_start + index) + 1
+    row, charging = tables.rows[row_index], abs(tables.branches[index // 2].total_shunt.imag)
+    variance = row.variance + tables.doubts[row_index].parameter_variance
+    excess = abs(tables.estimates[row_index]) - 2 * charging
+    return bool(is_determined(row) and excess > MIN_DROP_SIGMAS * variance**0.5)
+
+
 @compile_entry
 def record_inferred_flows(tables: Tables, tie_table: RecordArray, as_of_us: int) -> None:
     """After a solve, write each such flow into the unused fact of its first own end. Its only step is a drop to 0."""
@@ -49,6 +59,6 @@ def record_inferred_flows(tables: Tables, tie_table: RecordArray, as_of_us: int)
         if fact.value**2 > MIN_DROP_SIGMAS**2 * fact.variance:
             fact.step_size, fact.time_us, fact.step_time_us = abs(fact.value), as_of_us, 0
         was_loaded = fact.step_time_us == 0 and as_of_us - fact.time_us < STEP_MEMORY_US
-        if was_loaded and fact.value**2 < RIVAL_SIGMAS**2 * fact.variance:
+        if was_loaded and fact.value**2 < RIVAL_SIGMAS**2 * fact.variance and not _has_reactive_flow(tables, end_index):
             # The estimate may have rested on readings of any age, so any opening since them explains the drop.
             fact.step_time_us, fact.step_start_us = as_of_us, as_of_us - STEP_MEMORY_US

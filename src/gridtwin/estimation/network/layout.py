@@ -120,6 +120,7 @@ END_DTYPE = np.dtype(
         ("is_override", "?"),  # The report is a crew's.
         ("is_doubted", "?"),  # Its sensor says closed but may be stuck, so `report` is UNREPORTED.
         ("may_be_cut", "?"),  # Likewise, because it lies between live and dead buses.
+        ("redirected_at_us", "i8"),  # Of the latest end of its flow that coincided with another event in the area.
         ("is_between_flows", "?"),  # Its flow has ended, and later ones on both sides rule out a stopped injection.
         ("has_fitting_angles", "?"),  # It is doubted, but an opening needs a line error too. No conflict is listed.
         ("cut_evidence", "u1"),  # While it may be cut, a code for what the readings say about its two buses.
