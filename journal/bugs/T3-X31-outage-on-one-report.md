@@ -14,6 +14,15 @@
 `publication/unmeasured_outages.py` checks the estimator's buses, and `topology/nodes.py` the isolated nodes of compact groups. There, a line's end needs meters that
 would show its charging, since one wrong status would energize it without any active power.
 
+| 250 unused seeds of random substations (627000), with the undecidable states: 1,000 states, 173,860 nodes | Before | After |
+|---|---|---|
+| States with a live node shown as de-energized | 9, in 4 seeds | 0 |
+| Dead nodes shown as de-energized, of 1,371 | 636 | 349; 286 are `reported_dead` |
+| Nodes with an unknown energization | 3.35% | 3.53% |
+| Dead loads that raise `loss_of_supply`, of 310; live ones that do | 197; 0 | 198; 0 |
+
+The ends of a tripped line are now `reported_dead` if it has no voltage sensor and its charging is within the meters' noise.
+
 **Options.** Requiring a dead voltage always would make every tripped feeder without a voltage sensor `reported_dead`, although its meter confirms the status.
 Distrusting each closed tie to buses without a reading made the answer depend on the partition (`test_border_paths.py`); now that holds only for openings without a meter.
 

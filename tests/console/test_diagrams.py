@@ -74,7 +74,7 @@ def test_followed_line_is_selected_and_its_trip_shows_in_its_bay(page, field, sy
     field.open_branches(list_line_breakers(system, line))
     expect(view.get_by_role("button", name="breaker OPEN, observed").first).to_be_attached()
     node_name = grid.buses.name[grid.branches.to_bus_index[line]].decode()
-    expect(view.get_by_role("button", name=f"{node_name}: de-energized")).to_be_attached()
+    expect(view.get_by_role("button", name=f"{node_name}: may be energized")).to_be_attached()
     click_button(view, "Fit")
     expect(view.locator(".diagram > svg")).to_be_in_viewport(ratio=1)
 
