@@ -30,6 +30,10 @@ The components' record uses five bytes that were padding, so workers of 0.5.0 ca
 | Unknown breakers, worst version | 37,107 | 1,490 |
 | CPU time of an attempt, all areas, beside other load (180 ms before the blackout) | 1,600 to 4,900 ms | 200 to 430 ms |
 
+On a cluster at full size, with an unused seed and beside other load, 10,500 of 11,310 alarms were listed 3 s after the blackout, in samples 1 s apart. One second of that is the on-delay.
+From 5 s on, at most 0.2% of the voltages were unknown, and the sampled versions were 0.2 to 0.4 s old. The workers used about 5 cores instead of 2.5 throughout; that was not traced.
+The alarm evaluator was not the cause (K62): raising, encoding and planning 5,563 alarms takes 0.12 s of CPU time, and the list was at most 1.7 s old in those samples.
+
 **Rejected.** Disputing the area's whole component costs 130 buses for each outlier. Requiring two live readings leaves a frozen gateway, which is likely in a blackout.
 Without the ratio, two failed voltage transformers could show a small live island as dead.
 
