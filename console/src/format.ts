@@ -62,7 +62,7 @@ export const REASON_TEXTS = [
   "there is no recent evidence",
   "other readings contradict it",
   "a crew reported it",
-  "only one gateway's exact zeros report it dead, and failed inputs read the same",
+  "only statuses or one gateway's exact zeros report it dead, and failed inputs read the same",
   "it has no sensor and no crew report; the estimate assumes its normal position",
 ];
 

@@ -108,7 +108,7 @@ function BusDetails({ index, ...view }: DetailProps) {
           evidenceAgeS={state.energized.evidenceAgeS[index] + view.store.ageS}
         />
         {state.isReportedDead(index) && (
-          <p class="callout warning">Reported dead by one gateway, without confirmation. Treat it as live.</p>
+          <p class="callout warning">Reported dead, but no measurement confirms it. Treat it as live.</p>
         )}
         {sheddingStep > 0 && <p class="callout warning">{`Load is shed here from step ${sheddingStep} on.`}</p>}
         <ValueTable
