@@ -65,7 +65,7 @@ Estimating the grid in parts would bound every size, but was not built: an excer
 | Each version is decoded once, by area, and contracted in the compact form; only areas with an expansion are decoded again | None measurable, but 450 ms now overlap the scan |
 | The expanded state is written into tables that are not first filled with NaN | 130 |
 | The remembered injections are derived in a kernel | 90 |
-| A larger trim threshold (512 MiB) | None: 5,000 page faults fewer. Not kept. |
+| Fixed thresholds for mapping and trimming: 4 and 32 MiB, or 32 and 512 | None. The first took 3,000 to 5,700 page faults for a state, and the second as few as glibc's own, 150 to 800. Neither was kept. |
 
 What remains of 1.4 s: decoding 0.30, contracting 0.17, the reduction 0.13, building areas 0.18, solving and searching 0.17, expanding and encoding 0.13. No line has over 11%.
 Two nodes with one thread each are 70% busy at one query a second on an idle machine, and a full one gives them a fifth of a core. **Past states in the node-breaker storm therefore still miss their 2 s.**
