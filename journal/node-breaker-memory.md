@@ -33,6 +33,9 @@ Wrong guesses: reference cycles keep an old reduced system (the collector found 
 - An old variant was freed only in idle time, and after the searches. A busy worker therefore kept each one. Now every attempt frees eight areas, and no variant is built before the previous one is gone.
 - A worker discards the areas that it has lost, once its 16 newest parts are all of the present generation. Before that, a new generation can give an area back without adopting it.
 - A worker requests at most 12,000 expanded nodes for its own areas. A limit in the common decision would make workers of 0.5.0 and 0.6.0 disagree. Among equal needs the expanded groups stay, or a worker at the limit would rebuild for ever.
+- With only those changes, the case of X504 still reached 2,105 MiB (2.32 GiB before), with about 4,000 expanded nodes for each worker. An area kept eight matrix structures, which take 0.8 MiB each with expansions instead of 0.3.
+  It now keeps 2 MiB of them, and at least two. In a replay of one worker's share of that case, the structures fell from 337 to 88 MiB, and the process's growth from 910 to 490.
+- A worker also frees its neighbours' prepared areas before it builds a variant, and trims the heap after one that compacts over 300 groups. **These and the limit on structures have not run on a cluster.**
 - The heap is trimmed once a variant has lasted 20 s. Trimming after each rebuild was not built: all workers rebuild together, so the peak would stay, and each rebuild would fault its pages in again.
 
 ## History nodes
@@ -45,7 +48,7 @@ It estimated the *whole grid*. The statuses of silent gateways expire before the
 | 4.5 s into an outage of all gateways | 2,573 | 1,124 | 8.6 | 3.0 |
 | In the storm; three times | 1,275 | 1,164 | 1.5 to 2.2 | 1.1 to 1.5 |
 
-That query now knows 0% of the voltages and 2% of the positions, like the live versions, instead of 3% and 14%. One of the three in the storm lost 0.1% of its values in the same way; the other two have the same bytes.
+On a cluster, the three queries of X503 took 2.5, 4.0 and 3.2 s, and the node 1,174 MiB. That query now knows 0% of the voltages and 2% of the positions, like the live versions, instead of 3% and 14%. One of the three in the storm lost 0.1% of its values in the same way; the other two have the same bytes.
 
 A whole estimate remains necessary once the outage has been replayed. Peak MiB, with each change added to those above it:
 
@@ -76,6 +79,7 @@ In `field_storm.toml`, slow scans make each state read five frames instead of tw
 
 The N-1 child needs 570 MiB for a version with few unknown switches, and took 1,000 in the overloaded storm. A job adds 80 to 200. No plan from the element counts fits both, short of always ending the child.
 The node now samples both processes every 50 ms while a job runs. Over 1,800 MiB it trims its heap, and if that does not suffice it ends the child until 2 s after the last job. It also trims 2 s after its last job.
+With 30 what-ifs at once after an outage, the largest sample was 1,818 MiB, and the child was ended several times. The case with 90 was not run again.
 
 ## The live path
 

@@ -2,9 +2,9 @@
 
 **Found by** an independent, model-run test (X504: bad statuses and a crash took a worker to 2.3 GiB, where it stayed), and by the soak (S13).
 
-**Cause.** Old reduced grids were freed only in idle time, the tables of every area that a worker had ever solved stayed, freed memory stayed in the heap, and nothing limited the expanded groups.
+**Cause.** Old reduced grids were freed only in idle time, the tables of every area that a worker had ever solved stayed, each area cached eight large matrix structures, freed memory stayed in the heap, and nothing limited the expanded groups.
 
-**Fix.** Each attempt frees a part of the old grid, and the next one is built only afterwards. Former areas are discarded after 16 parts. A worker expands at most 12,000 nodes; splits and crew reports come first.
+**Fix.** Each attempt frees a part of the old grid, and the next one is built only afterwards. An area caches 2 MiB of structures. Former areas are discarded after 16 parts. A worker expands at most 12,000 nodes; splits and crew reports come first.
 
 **Cost.** Beyond the limit, groups stay compact and partly unknown. [The figures](../node-breaker-memory.md#workers).
 

@@ -6,12 +6,17 @@ import weakref
 import numpy as np
 import pytest
 
+from gridtwin.estimation.solver import structure_cache
 from gridtwin.model.sensors import SensorKind
 from gridtwin.model.state import Label
 from gridtwin.topology import estimator
 from gridtwin.topology.estimator import TopologyEstimator
-from tests.topology.support import Workers, create_substations, find_loaded_coupler
-from tests.topology.test_live import assert_settles, start_workers
+from tests.topology.support import (
+    Workers,
+    create_substations,
+    find_loaded_coupler,
+)
+from tests.topology.test_live import ManualExecutor, assert_settles, start_workers
 
 
 def test_worker_expands_no_more_than_its_limit_and_prefers_a_split(monkeypatch):
@@ -73,3 +78,26 @@ def test_discarded_area_continues_from_its_checkpoint_when_it_returns():
     workers.area_worker = np.arange(2, dtype=np.int32)
     worker.adopt(0, workers.states[0], workers.checkpoints[0])
     assert_settles(workers.run(5))
+
+
+def test_spare_areas_are_freed_before_the_next_variant_is_built(monkeypatch):
+    monkeypatch.setattr(estimator, "MAX_IMMEDIATE_BUS_COUNT", 0)
+    workers = start_workers(system := create_substations("double_busbar"))
+    (worker := workers.estimators[0]).prepare([0, 1])
+    own, spare = (weakref.ref(worker._active.estimator.get_area(area)) for area in (0, 1))
+    worker._executor = ManualExecutor()
+    assert_settles(workers.run(6, [find_loaded_coupler(system)]), is_complete=False)
+    assert (own() is not None, spare()) == (True, None)
+
+
+def test_area_keeps_only_two_large_structures(monkeypatch):
+    monkeypatch.setattr(structure_cache, "MAX_CACHE_BYTES", 0, raising=False)
+    workers = start_workers(create_substations("double_busbar"), 1)
+
+    def remove_statuses(case, _):
+        case.is_present[np.flatnonzero(case.system.sensors.kind == SensorKind.BREAKER)[::12]] = False
+        return case.get_frames()
+
+    assert_settles(workers.run(8, edit_frames=remove_statuses), is_complete=False)
+    areas = map(workers.estimators[0]._active.estimator.get_area, range(2))
+    assert max(len(area._structures._structures) for area in areas) == 2

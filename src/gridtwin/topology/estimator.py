@@ -44,6 +44,8 @@ MAX_IMMEDIATE_BUS_COUNT = 300
 STEPS_PER_ATTEMPT = 2
 """Of that preparation, so that it also ends on a worker without idle time."""
 RELEASED_AREAS_PER_STEP = 8
+MIN_TRIMMED_GROUP_COUNT = 300
+"""Once a variant has this many expanded groups fewer, the next is unlikely to need the previous one's memory."""
 OFFLINE_PASS_COUNT = 3
 _TAG, _OUTAGE_TAG = create_tag(0xFFFF, 0), create_tag(0xFFFE, 0)
 """No round of the estimator has these indices."""
@@ -331,12 +333,20 @@ class TopologyEstimator:
             self._active.reduction.is_unsettled[:], self._activated_at_us = is_suspect & ~was_expanded, as_of_us
         elif as_of_us >= self._activated_at_us + SETTLING_US:
             self._active.reduction.is_unsettled[:] = False
-        if self._spare_steps is None and as_of_us >= self._activated_at_us + SPARE_AREA_DELAY_US:
+        if (
+            self._spare_steps is None
+            and decision.candidate is None
+            and as_of_us >= self._activated_at_us + SPARE_AREA_DELAY_US
+        ):
             self._spare_steps = self._prepare_spare_areas()
         if self._candidate is None or self._candidate.expanded != decision.candidate:
             self._discard_candidate()
             if decision.candidate is not None:
                 self._candidate = _Candidate(decision.candidate, self._prepare_variant(decision.candidate, areas))
+                # It reuses the memory of the spare areas. A step must not discard them: it can run within an attempt.
+                self._spare_steps = None
+                for area in self._spare_areas.difference(areas, self._states, self._checkpoints):
+                    self._active.estimator.discard_area(area)
 
     def _select_groups(self, expanded: GroupSet) -> BoolArray:
         return np.isin(np.arange(len(self._groups.groups)), list(expanded))
@@ -390,13 +400,18 @@ class TopologyEstimator:
             self._active, self._candidate = candidate.variant, None
         else:
             self._active = self._create_variant(expanded)
-        self._released.append(previous.estimator.release_areas())
+        self._released.append(self._release_variant(previous.estimator, len(previous.expanded) - len(expanded)))
         self._preloaded, self._spare_steps = {}, None
         self._retained_until_us[~self._active.reduction.is_expanded] = 0
         # The other areas are adopted again if they return.
         self._states = {area: self._states[area] for area in self._states.keys() & areas}
         for area in self._checkpoints.keys() & areas:
             self._hand_over(area, self._checkpoints[area])
+
+    def _release_variant(self, estimator: Estimator, compacted_count: int) -> Iterator[None]:
+        yield from estimator.release_areas()
+        if self._executor is not None and compacted_count > MIN_TRIMMED_GROUP_COUNT:
+            self._executor.submit(release_freed_memory)
 
     def _hand_over(self, area: int, checkpoint: bytes) -> None:
         _, reduction, estimator = self._active

@@ -8,8 +8,14 @@ from gridtwin.estimation.network.layout import BOTH_CLOSED, Structure, Tables
 from gridtwin.estimation.solver.structure import create_structure, order_buses
 
 MAX_STRUCTURE_COUNT = 8
+MAX_CACHE_BYTES = 2 << 20
+"""Unless only the retained ones are left. With expanded groups or unknown positions, one structure can exceed 1 MiB."""
 RETAINED_STRUCTURE_COUNT = 2
 """By a reset: the isolated and the joined one. A structure takes 0.25 MiB for an area of 127 buses."""
+
+
+def _count_bytes(structure: Structure) -> int:
+    return sum(getattr(member, "nbytes", 0) for member in vars(structure).values())
 
 
 class StructureCache:
@@ -24,7 +30,8 @@ class StructureCache:
         if key not in self._structures:
             boundary_count = 0 if is_isolated else self._boundary_count
             self._structures[key] = create_structure(self._tables, self._bus_order, boundary_count)
-            self.evict_structures(MAX_STRUCTURE_COUNT)
+            affordable_count = max(MAX_CACHE_BYTES // _count_bytes(self._structures[key]), RETAINED_STRUCTURE_COUNT)
+            self.evict_structures(min(affordable_count, MAX_STRUCTURE_COUNT))
         self._structures.move_to_end(key)
         return self._structures[key]
 
