@@ -132,6 +132,9 @@ class TopologyEstimator:
     def prepare_searches(self, areas: Iterable[int]) -> None:
         self._active.estimator.prepare_searches(areas)
 
+    def prepare_resets(self, areas: Iterable[int]) -> None:
+        self._active.estimator.prepare_resets(areas)
+
     def adopt(self, area: int, state: State | None, checkpoint: bytes = b"") -> None:
         self._checkpoints[area] = checkpoint
         self._states.pop(area, None)
