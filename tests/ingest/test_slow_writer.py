@@ -48,7 +48,10 @@ def test_only_an_accepting_replica_on_another_machine_gets_them(options):
     assert set(messages) == {encode_moves(members[2])}
 
 
-@pytest.mark.parametrize(("mean_rounds_s", "hosts"), [([0.03, 0.03, 0.01] * 5, "abc"), ([0.03] * 20, "aaa")])
+@pytest.mark.parametrize(
+    ("mean_rounds_s", "hosts"),
+    [([0.03, 0.03, 0.01] * 5, "abc"), ([0.03] * 20, "aaa"), ([0.03] * 20, ["127.0.0.1", "127.0.0.2", "127.0.0.3"])],
+)
 def test_gateways_stay_in_bursts_and_on_one_machine(mean_rounds_s, hosts):
     _, report, messages = steer_gateways(PROMPT_ROUNDS_S + mean_rounds_s, hosts)
     assert report.is_accepting

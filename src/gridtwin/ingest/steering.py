@@ -18,6 +18,7 @@ from gridtwin.log.writer_order import order_writer_first
 from gridtwin.protocol import gateway as wire
 from gridtwin.protocol.ingest import PortLoad
 from gridtwin.runtime.config import NodeConfig
+from gridtwin.runtime.tls_policy import is_loopback
 
 STALL_S = 0.3
 """A round of reading that is this late makes gateways leave."""
@@ -89,7 +90,7 @@ class GatewaySteering:
             return []
         reports = self.balancer.list_reports(list(members), now_s)
         peers = [members[report.name] for report in reports if report.is_accepting]
-        return [peer for peer in peers if peer.host != members[name].host]
+        return [peer for peer in peers if peer.host != members[name].host and not is_loopback(peer.host)]
 
     def _is_healthy(self, elapsed_s: float) -> bool:
         try:

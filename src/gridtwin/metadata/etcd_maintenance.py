@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
+import msgspec
 import structlog
 from xxhash import xxh3_64
 
@@ -27,6 +28,12 @@ MAX_UNANSWERED_CHECK_COUNT = 10
 """A member that fails this many checks in a row, while both of its peers pass them, counts as damaged."""
 
 logger = structlog.get_logger()
+
+
+class TransferEtcdLeadership(msgspec.Struct):
+    """If the receiver's member leads, one on another host than these should."""
+
+    avoided_hosts: list[str]
 
 
 class MemberMaintenance:
@@ -82,6 +89,25 @@ class MemberMaintenance:
                 unanswered_count += 1
                 if unanswered_count >= MAX_UNANSWERED_CHECK_COUNT:
                     return f"it fails while both other members answer: {error}"
+
+    async def transfer_leadership(self, request: TransferEtcdLeadership) -> None:
+        """A transfer to a member that is down would stop writes for an election timeout, so the target is a voter."""
+        status = await self._store.post(self._own_index, "maintenance/status", {})
+        if status.get("leader") != status["header"]["member_id"]:
+            return
+
+        async def fetch_voter_id(index: int) -> str:
+            await self.fetch_revision(index)
+            peer_status = await self._store.post(index, "maintenance/status", {})
+            if peer_status.get("isLearner"):
+                raise UnavailableError("the member is a learner")
+            return str(peer_status["header"]["member_id"])
+
+        nodes = (node for node in self._get_config().get_nodes("etcd") if node.host not in request.avoided_hosts)
+        indices = {self._store.get_index(node.public_address) for node in nodes} - {self._own_index}
+        target_id = (await collect_results([*map(fetch_voter_id, indices)], 1))[0]
+        await self._store.post(self._own_index, "maintenance/transfer-leadership", {"targetID": target_id})
+        logger.info("etcd_leadership_transferred", avoided_hosts=request.avoided_hosts)
 
     async def reclaim_space(self) -> None:
         """Defragment a mostly empty file. During a space alarm, also compact the history, and then end the alarm."""

@@ -41,6 +41,7 @@ SENDER_ROLES: dict[str, tuple[Role, ...]] = {
     "ListMetadata": _EVERY_NODE,
     "PollMetadata": _EVERY_NODE,
     "SwapMetadata": _DATA_NODES,
+    "TransferEtcdLeadership": ("sequencer",),
     # Served by log nodes: replication.
     "ArchiveSegment": ("log",),
     "CheckEntry": ("log",),
@@ -117,6 +118,8 @@ SENDER_ROLES: dict[str, tuple[Role, ...]] = {
     "SearchesFinished": ("worker",),
     "SequencerHeartbeat": ("sequencer",),
     "SequencerStalled": ("sequencer",),
+    "SlowHostFound": ("sequencer",),
+    "TermOffered": ("sequencer",),
     "WorkerHeartbeat": ("worker",),
     # Served by API nodes.
     "EndSession": ("api",),
