@@ -9,6 +9,7 @@ Each was written down before its machines were started.
 | With TLS, p99 was 851 ms on nine machines and 295 ms on one. In which phase is the difference, and on which machine? | Loopback has no round trip, no retransmission and no machine that is slower than the others, and with TLS the simulator fills the machine | Nine 8-core servers, six 4-core machines for gateways, one of 8 cores for clients |
 | Which faults of one machine leave the longest gaps, and where does their time go? | A killed process keeps its page cache, and takes no other role with it | The same |
 | Does moving the work off a slow machine pay, and what do the other changes gain? | One machine has no slower part | The same |
+| Does the four-hour replay violate P12, now that the versions' age limits it? | It stores over 500 GB | A machine has 22 GB of free disk, so 48 servers with 24 shards; 24 machines for gateways |
 
 Servers are virtual machines whose traffic passes through a tunnel on their own cores, with a round trip of 2.3 to 3.9 ms, and 10 to 14 at p99. *Steal* is the CPU that the
 hypervisor withheld, in cores. It comes and goes within seconds and decides each run's p99, so single runs show only which phase changed.
