@@ -51,8 +51,48 @@ was on the machine with most steal, 1.2 cores.
 | Change | Effect by itself |
 |---|---|
 | Writers are matched to hosts, and count as load, so that the result shard and etcd go to the others | Median commit 52 and 43 ms in two runs before, 33 after; store 27 and 32, then 21; the manifest's write 16 in both, then 8 |
+| A retransmission timeout of 50 ms to clients and from gateways | Delivery to the last client, at p99: 243 and 304 ms in the two runs before, 143 with the same value set for the whole kernel |
+| The head's writes are confirmed by watch streams, and go to the nearest leader | By count, 5 hops instead of 8 and one request instead of two. **No gain shown:** the median swap took 18.7 ms before and 19.1 after, in runs with different steal. Its use is that a slow follower is no longer on the path. |
 
 Choosing each shard's least loaded host in turn still left two writers on one of nine hosts in three racks, so it is an assignment problem now.
+
+## A slow machine
+
+`experiments/host_loss/slow_machine.py` takes half of every core in bursts of 8 ms, for 22 s. That gives the round trips that 2 to 3 cores of steal gave: 11 to 17 ms on average, against 4 to 6.
+Median freshness in ms, from 5 s after it began; seed 62503, one run each, all with the new placement:
+
+| The slow machine has | 918fc7be | Writers leave; workers are judged by their store time | Writers leave; hosts are judged by round trips (chosen) |
+|---|---|---|---|
+| Nothing; between the episodes | 306 to 364 | 262 to 301 | 297 to 400, with a slow gateway machine, and a server that was really slow |
+| The leading sequencer, etcd, a worker and a result replica | 441 | 306 | 421; the really slow server was excluded instead until the last 3 s |
+| The same roles, on the other sequencer's machine | 536 | 428; not noticed | 348 |
+| A writer and a worker | 407 | 320; only the writer left | 362 |
+
+The machines' own noise is as large as the effect, so the phases say more. In the third row the commit took 131, 116 and 27 ms, and condensing and the merge tree 85, 71 and 50. In the fourth,
+frames took 146, 106 and 107 ms.
+
+- **Workers' store times** (`experiments/slow_hosts_by_store_time.patch`) need no messages, and I expected them to depend only on the worker's machine. But a slow result replica delays a third of
+  the workers as much: 32 to 43 ms on the slow machine, and up to 59 on healthy ones. And only a trial shows recovery; one left a gap of 923 ms.
+- **Round trips to an idle process** separated every slow episode of four runs from every other machine, and found the host within 1 to 2 s. A sequencer cannot see that its own machine is slow, so standbys probe too.
+- **A handover that raced with the old leader's commits** took 1.6 s. The leader now holds its commits for 250 ms, and the standby had the term after 120 and 190 ms.
+- **Each change of workers costs one version 250 to 400 ms,** so an episode of a few seconds is not worth it. An exclusion therefore lasts 30 s beyond the episode.
+- **Not built:** computing the top of the merge tree on every worker would save three hops of 2.5 ms, and send 7 MB instead of 2 in each attempt. Its messages have 210 to 420 kB.
+
+## Faults
+
+Eight faults at 918fc7be (pauses, partitions, power losses, and disks limited to 20 operations a second) left gaps of up to 795 ms. That one divides into 245 ms to notice the failure, 250 to adopt
+19 areas, of which 172 were CPU, 150 for three rounds, 60 to store keyframes, 35 to commit and 50 to deliver. A planned return cost up to 676 ms, because resetting a used area built its tables anew.
+
+The new placement put both sequencers beside etcd members. When one machine had both leaders, its loss left **1,068 and 1,520 ms**: an election, the takeover and the first attempt in series.
+A standby's first requests also waited 50 to 90 ms for TLS handshakes.
+
+| Change | Effect |
+|---|---|
+| The leading sequencer asks an etcd leader on its host to hand over | With the next two, six faults of those machines and of etcd's leader left at most 839 ms. They were not measured apart. |
+| A standby keeps a leader's connections open | A term's first request reached the last worker after 6 to 30 ms, instead of 84 to 127 |
+| An area's checkpoint codec, and a home area's initial tables, are built at the start | The slowest worker's frames and adoption took 140 to 175 ms after a loss, against 90 to 265 |
+
+Spreading a lost worker's areas over all others would save about 120 ms of adoption, but makes every worker write keyframes, and adds six hops to each later attempt. It was not built.
 
 ## What failed
 
