@@ -21,10 +21,12 @@ One worker, by `tracemalloc` and `/proc`:
 |---|---|---|
 | Modules and kernels, with 105 of files | 277 | 277 |
 | The model's private columns | 37 | 11 |
-| Groups and switchyards, with the model's pages that they read | 254 | 190 |
-| One reduced system with its estimator | 104 | 90 |
+| Groups and switchyards, with the model's pages that they read | 254 | About 195 |
+| One reduced system with its estimator | 104 | About 90 |
 | 38 prepared areas with their regions; with 10% of the groups expanded | 103; 171 | The same |
 | Reduced systems at a time | Any number | 2 |
+
+Afterwards, the cases of X503 and X504 took 25.2 and 27.3 GiB in all, against 26.5 and 28.8 on 0.5.0. The storm took 29.9 with only the first changes, and was not run again. The target is 24.
 
 ## Workers
 
@@ -46,9 +48,11 @@ It estimated the *whole grid*. The statuses of silent gateways expire before the
 | Query | Peak MiB before | After | CPU s before | After |
 |---|---|---|---|---|
 | 4.5 s into an outage of all gateways | 2,573 | 1,124 | 8.6 | 3.0 |
-| In the storm; three times | 1,275 | 1,164 | 1.5 to 2.2 | 1.1 to 1.5 |
+| In the storm; three times | 1,275 | 1,164 | 1.5 to 2.2 | 1.1 to 2.1 |
 
 On a cluster, the three queries of X503 took 2.5, 4.0 and 3.2 s, and the node 1,174 MiB. That query now knows 0% of the voltages and 2% of the positions, like the live versions, instead of 3% and 14%. One of the three in the storm lost 0.1% of its values in the same way; the other two have the same bytes.
+
+The storm's times vary more with the machine's load than with the code, and old and new did not alternate, so they show no certain gain.
 
 A whole estimate remains necessary once the outage has been replayed. Peak MiB, with each change added to those above it:
 
