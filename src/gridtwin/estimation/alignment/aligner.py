@@ -178,7 +178,8 @@ class Aligner:
         self._network.set_capacity_changes(readings["capacity_change_mw"][region.bus_count : 2 * region.bus_count, 0])
         is_closed, is_live = self._find_live_part(self._network, evidence, region_steps, operations)
         if self._model is None or not self._model.has_topology(evidence, is_live):
-            model = Sensitivities(region, self._network, evidence, is_closed, is_live)
+            buffer, self._model = None if self._model is None else self._model.responses, None
+            model = Sensitivities(region, self._network, evidence, is_closed, is_live, buffer)
             yield from model.compute_responses(evidence)
             self._model = model
         model, is_usable = self._model, is_live[region.element_bus]

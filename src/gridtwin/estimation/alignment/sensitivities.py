@@ -167,9 +167,18 @@ class Sensitivities:
     """The candidate events of a region on one topology, and their effects on the elements that have sensors."""
 
     def __init__(
-        self, region: Region, network: Surroundings, evidence: Evidence, is_closed: BoolArray, is_live: BoolArray
+        self,
+        region: Region,
+        network: Surroundings,
+        evidence: Evidence,
+        is_closed: BoolArray,
+        is_live: BoolArray,
+        buffer: RecordArray | None = None,
     ) -> None:
-        """`is_closed` is for the network's branches, and `is_live` for its nodes."""
+        """`is_closed` is for the network's branches, and `is_live` for its nodes.
+
+        `buffer` is the `responses` of an object that is no longer used. New ones would take a thousand page faults.
+        """
         self._region, self._network, self._is_live = region, network, is_live
         self.elements = np.flatnonzero((evidence.readings["sensor_sigma"] > 0).any(axis=1))
         """Row 2k + part belongs to the region's reading element `elements[k]`. A current has the rows of its flow."""
@@ -185,7 +194,8 @@ class Sensitivities:
         self.buses = region.element_bus[elements]
         self.hop_counts = region.hop_counts
         self.gateways = np.unique(evidence.readings["gateway"][self.elements].ravel(), return_inverse=True)[1]
-        self.responses = np.zeros((2 * network.event_bus_count + 1, len(elements)), np.float32)
+        shape = 2 * network.event_bus_count + 1, len(elements)
+        self.responses = buffer if buffer is not None and buffer.shape == shape else np.empty(shape, np.float32)
         """Shape (2 * event_bus_count + 1, row_count): the effects of P and Q at each node, and of P at the slack."""
         parts = network.label_parts(is_closed & is_live[network.end_node].all(axis=1))
         self._has_slack = np.isin(parts, parts[network.slack_nodes]) & is_live

@@ -22,6 +22,7 @@ from gridtwin.estimation.parameters import MIN_PIVOT, MIN_WEIGHT, ROUNDING_RATIO
 from gridtwin.estimation.solver.lanes import (
     Lanes,
     broadcast_value,
+    load_half,
     load_lanes,
     multiply_blocks,
     pack_lanes,
@@ -31,6 +32,7 @@ from gridtwin.estimation.solver.lanes import (
     unpack_lanes,
 )
 from gridtwin.estimation.solver.patterns import Pattern
+from gridtwin.estimation.solver.tiles import allocate_aligned
 
 
 class LeastSquares(NamedTuple):
@@ -53,18 +55,20 @@ class LeastSquares(NamedTuple):
 
 def allocate_problem(pattern: Pattern) -> LeastSquares:
     element_count, variable_count = len(pattern.entry_start) - 1, len(pattern.column_start) - 1
+    jacobian = allocate_aligned(4 * len(pattern.entry_variable) + 8)
+    jacobian[-8:] = 1, 0, 0, 1, -1, 0, 0, -1
     return LeastSquares(
-        jacobian=np.concatenate([np.zeros(4 * len(pattern.entry_variable)), [1, 0, 0, 1, -1, 0, 0, -1]]),
+        jacobian=jacobian,
         weights=np.zeros(2 * element_count),
         mismatches=np.zeros(2 * element_count),
         is_changed=np.ones(element_count, np.bool_),
         is_dirty=np.ones(variable_count, np.bool_),
-        factor=np.zeros(4 * len(pattern.block_row)),
+        factor=allocate_aligned(4 * len(pattern.block_row)),
         forward=np.zeros(2 * variable_count),
         step=np.zeros(2 * variable_count),
         residuals=np.zeros(2 * element_count),
-        covariance=np.zeros(4 * len(pattern.block_row)),
-        unit=np.zeros(4 * variable_count),
+        covariance=allocate_aligned(4 * len(pattern.block_row)),
+        unit=allocate_aligned(4 * variable_count),
     )
 
 
@@ -92,8 +96,7 @@ def store_block(table: FloatArray, index: int, a0: float, a1: float, a2: float, 
 @compile_inline
 def _repeat_pair(table: FloatArray, index: int) -> Lanes:
     """Return the block whose two rows are pair `index`."""
-    first, second = load_pair(table, index)
-    return pack_lanes(first, second, first, second)
+    return load_half(table, 2 * widen_integer(index))
 
 
 @compile_inline
