@@ -139,6 +139,17 @@ def test_the_pause_for_searches_ends_when_they_do():
     assert 0.07 < np.median(np.diff(times_s)) < 0.1
 
 
+@pytest.mark.parametrize(("solve_duration_s", "expected_interval_s"), [(0.03, 0.22), (0.2, 0.45), (0.35, 0.6)])
+def test_a_lasting_backlog_gives_searches_more_time_after_a_slower_attempt(solve_duration_s, expected_interval_s):
+    async def run_scenario(world):
+        world.solve_duration_s = dict.fromkeys(WORKERS, solve_duration_s)
+        world.backlogged_workers.add(WORKERS[1])
+        await asyncio.sleep(12)
+
+    times_s = [time_s for time_s, _ in run_simulation(run_scenario, 0).commits if time_s > 7]
+    assert np.median(np.diff(times_s)) == pytest.approx(expected_interval_s, abs=0.04)
+
+
 def test_a_brief_backlog_of_searches_causes_a_short_pause():
     async def run_scenario(world):
         await asyncio.sleep(3)

@@ -53,6 +53,11 @@ MAX_BACKLOG_PAUSE_S = 0.45
 """The pause grows by half of the time by which attempts are slower: on a slow machine, searches are slow too."""
 BACKLOG_RAMP_S = 0.6
 """The pause grows to its full length while a backlog lasts this long. It also ends when the searches do."""
+LASTING_BACKLOG_S = 2.0
+LASTING_PAUSE_RATIO = 1.2
+MAX_LASTING_INTERVAL_S = 0.6
+"""After LASTING_BACKLOG_S, the pause grows within as long again to this ratio of an attempt's duration, or until
+attempts are this far apart. At 0.75 s the estimator would withhold more. See journal/search-capacity.md."""
 
 
 class AttemptPlan(NamedTuple):
@@ -214,5 +219,9 @@ class AttemptSchedule:
         excess_s = max(duration_s - max(SLOW_ATTEMPT_S, self.min_interval_s), 0.0)
         pause_s = min(BACKLOG_PAUSE_S + excess_s / 2, MAX_BACKLOG_PAUSE_S)
         pause_s += self._started_at_s + duration_s - self._solved_at_s
-        pause_s *= min((self._solved_at_s - self._unpaced_at_s) / BACKLOG_RAMP_S, 1.0)
+        backlog_s, solve_s = self._solved_at_s - self._unpaced_at_s, self._solved_at_s - self._started_at_s
+        pause_s *= min(backlog_s / BACKLOG_RAMP_S, 1.0)
+        if backlog_s > LASTING_BACKLOG_S:
+            lasting_pause_s = min(LASTING_PAUSE_RATIO * solve_s, MAX_LASTING_INTERVAL_S - solve_s)
+            pause_s = max(pause_s, lasting_pause_s * min(backlog_s / LASTING_BACKLOG_S - 1, 1.0))
         return max(self._started_at_s + interval_s, self._solved_at_s + pause_s)
