@@ -14,7 +14,26 @@ So the frames waited for event loops that were busy with work that nobody awaite
 
 ## Changes
 
-- **Acknowledgements yield** while commits are expedited (`ingest/acknowledgements.py`): none is sent during a round of reading, and only 24 in a pass of the event loop. None waits more than 25 ms.
-  At other times they leave at once, since the slices cost CPU. A thread was rejected on paper: a partial write would have to be ordered with the event loop's own, and a descriptor can be reused.
+- **A thread writes the acknowledgements** (`ingest/background_writes.py`), in one kernel call without the GIL. The event loop waits for it before it writes to or closes one of those sockets, and finishes an
+  incomplete series itself. The first form let a control message overtake an acknowledgement on a socket with unsent data, which would break TLS; a random test showed it.
 - **Tables defer their advance** by up to 60 ms while a request waits or commits are expedited.
-- **Fusing takes less than half the time**; see [the kernels](log-kernels.md).
+- **Fusing takes less than half the time**; see [the kernels](log-kernels.md). A response now takes 1.3 ms of CPU instead of 2.0.
+
+One traced storm each, seed 62201, on 24 virtual cores that it nearly fills, beside other load that varied. **The differences are within what equal runs show, so no gain in freshness is claimed.**
+
+| Acknowledgements | Writer's event loop, cores | Its round, p50 / p90, ms | An entry's oldest batch is visible after, p50 / p90, ms | The last response of a step, median ms | Freshness p50 / p99, ms |
+|---|---|---|---|---|---|
+| In slices of 24 while commits are expedited (`experiments/sliced_acknowledgements.patch`), with the costly tracer | 0.65 | 9.3 / 16.8 | 31 / 63 | 150 | 256 / 455 |
+| At once, on the event loop | 0.63 | 16.9 / 39.8 | 41 / 104 | 164 | 351 / 763 |
+| In the thread, two minutes later, and expedited 10 ms earlier | 0.48 | 9.7 / 19.2 | 34 / 74 | 156 | The run was cut off before its report |
+| In the thread, **disturbed**: the host withheld 1.8 cores | 0.47 | 25.9 / 85.4 | 59 / 197 | 187 | 922 / 2,837 |
+
+The slices only postpone the work: in their trace, the writer then sent 45 ms of acknowledgements in one piece, which delayed the next step's flushes by 18 ms. The thread was chosen because it takes a quarter of
+the load off the event loop. It saves no CPU, and can help only where a core is free. The earlier start was not adopted, since its effect was not separated.
+
+**The tracer was part of the problem.** It looped over every batch of every entry, twice on each replica: 0.65 cores of the log nodes, and about 2 ms for each entry on the path that it measured. It now takes about 0.25 cores. Earlier traced figures include it.
+
+## What stands in the way
+
+- Even at a load of 0.48 a round takes 10 ms: 300 reads, their validation and packing, and the wait for a core. The first expedited round has up to 20 ms of backlog.
+- An attempt waits for the slowest of four shards. The median replica had built a step's frames at 125 to 130 ms, and the last at 150 to 156.

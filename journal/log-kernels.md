@@ -42,6 +42,40 @@ and the last position before them. So buckets are now indexed by time, with all 
 
 **The staggered steps** cost a hedge: a replica that takes over an area applies 1.0 to 1.5 s of its readings instead of 1.0, at two thirds of the time for each.
 
+**A scanner reuses its table's memory.** This virtual machine reports free pages to its host every 2 s. Touching 50 MB of new memory took 3 ms in most tries, but 84 to 129 ms in 4 of 18.
+
+## In the full storm
+
+The same profile, one run each. Stages that were not changed differ by up to 15% between these runs.
+
+| Thousandths of a core | Before | After |
+|---|---|---|
+| Fusing, and breakers' evidence | 480 | 230 to 270 |
+| Applying pending batches | 590 | 350 to 380 |
+| Steps | 190 | 90 |
+| Scanners | 1,260 | 1,090 to 1,120 |
+| of which storing a past table's readings | 211 | 197; 136 with reused memory |
+| **Log nodes, as the benchmark reports them** | **7,150** untraced | **6,760 and 6,850**, with about 650 and 250 of the tracer |
+
+So the kernels lost about 0.8 cores, and the total 0.5 to 1.0. **On the quiet benchmark machine, three traced pairs showed no gain** (7.95 to 8.09 cores before, 7.93 to 8.10 after; a disturbed run is omitted),
+with other changes between the commits. The cause is not known. The target of 2.5 cores less is missed: system calls for each batch take 1.2 cores, and messages and syncs for each entry about 2.
+
+## Hard cases
+
+One shard (`measure_shard.py`), old and new at the same time on separate cores, one pair each, with all changes together:
+
+| Case | Before | After |
+|---|---|---|
+| The storm on 0.63 of a core for all three replicas: readings stored each second; retries | 1.72M; 12,104 | 2.52M; 7,318 |
+| 300 gateways that flush every 10 ms: cores; acknowledgement p99, ms | 1.09; 42 | 0.96; 34 |
+| The storm with TLS on one core, while all gateways shake hands: readings stored each second | 1.69M | 1.76M |
+
+A late node reads several batches at once, and each then took the path through Python; one kernel now takes up to 32 from a read, also after TLS has decrypted them. Each late clock request
+also computed a median over all gateways, an eighth of a starved node's time in one profile.
+
+**Handshakes remain the limit in a reconnection.** One takes 0.5 ms of the event loop and 4 ms of a thread, nearly all for the host's choice of P-384. A niceness of 6 for those threads (`experiments/handshake_niceness.patch`)
+gained nothing on a normal day on one core: acknowledgements took 464 / 3,045 ms at p50 / p99, against 401 / 2,523 without it. With TLS a batch costs 12 µs more, nearly all inside OpenSSL, and the full storm fills 24 virtual cores (651 / 1,230 ms).
+
 ## Not built
 
 | Option | Estimate for the storm | Why not |
