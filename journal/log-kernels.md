@@ -57,7 +57,7 @@ The same profile, one run each. Stages that were not changed differ by up to 15%
 | of which storing a past table's readings | 211 | 197; 136 with reused memory |
 | **Log nodes, as the benchmark reports them** | **7,150** untraced | **6,760 and 6,850**, with about 650 and 250 of the tracer |
 
-So the kernels lost about 0.8 cores, and the total 0.5 to 1.0. **On the quiet benchmark machine, three traced pairs showed no gain** (7.95 to 8.09 cores before, 7.93 to 8.10 after; a disturbed run is omitted),
+So the kernels lost about 0.7 cores. Another traced pair on this machine, with a stalled disk and 8% more versions afterwards, fell only from 7.05 to 6.74. **On the quiet benchmark machine, three traced pairs showed no gain** (7.95 to 8.09 cores before, 7.93 to 8.10 after; a disturbed run is omitted),
 with other changes between the commits. The cause is not known. The target of 2.5 cores less is missed: system calls for each batch take 1.2 cores, and messages and syncs for each entry about 2.
 
 ## Hard cases
