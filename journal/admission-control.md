@@ -123,3 +123,35 @@ readings/s, every gateway was then live again in 0.45 s, replay ran at 8.7M read
 
 On the benchmark machine and its disk, `reconnect.toml` then gave 13.1M readings/s and a ratio of 1.15. Beside 20M live readings/s it gave
 6.1M and **1.85**, in a run from which the host took 2.5 cores; that run does not tell the host's effect from replay's.
+
+## The age of versions
+
+Replay beside the storm still violated P12 (S16). These are single traced runs of `reconnect.toml` at 20M live readings/s, seed 62400, on 24 cores of a shared machine, of which the storm and its simulator use 18.
+The rows from the third on also have other changes of that hour, to the log and the gateway port. Freshness is in ms.
+
+| Code | Replay, readings/s | p50 / p99 before | During | Its first 3 s | The next 16 s |
+|---|---|---|---|---|---|
+| Before | 2.1M | 188 / 333 | 424 / 788 | 615 / 1,455 | 390 / 628 |
+| A gateway skips its ticks while it awaits credit | 3.4M | 184 / 270 | 316 / 843 | 517 / 883 | 307 / 422 |
+| Large backlogs connect over 6 s; a limit by age that never applied | 3.9M | 180 / 312 | 268 / 436 | 383 / 483 | 264 / 373 |
+| The limit, with a median as its baseline | Near its minimum | 199 / 326 | 258 / 567 | 368 / 626 | **239 / 339** |
+| The same beside a normal day | 4.0M | 164 / 239 | 193 / 354 | 319 / 504 | 188 / 314 |
+
+The fourth run ended without a report, and its figures are from the trace. Another program's writes fell into its last 11 s, with a p99 of 489.
+
+**The path is the CPU, not the disk.** The median write took 1.6 ms against 1.3, while the workers' wait for a core rose from 0.5 to 2.4 s in each second.
+
+- Each gateway with a backlog ran 25 ticks a second, although nearly all of them only waited for credit. That is the client library, but the gain is the benchmark's: real gateways have their own machines.
+- A log node saw only its own delays, and its minimum of 450,000 readings/s was all that ran. On a full machine that minimum is too much.
+
+The sequencer's notice now also has the age of a version at its commit, which includes every shared resource. A node lowers its rate while the smoothed age is 8% above its baseline, or more if the age jitters by itself, down to 80,000 readings/s.
+At that rate the baseline follows the age, so a storm that starts with the replay does not hold it back for good. My first baseline was a moving mean. It passed its tests, but kept the cluster's first versions, which are 1.5 s old, for a minute.
+
+**The limit was too eager.** A cut to 70% for each notice turned every spike into a fall to the minimum, and the normal day's replay missed its 5M readings/s. The cut is now to 85%. With the recorded ages as its input, the controller gives
+490,000 readings/s a node at 70%, which matches the run, and 980,000 at 85%; beside the storm, 163,000 and 170,000. That ignores the feedback, and **85% has not been run at full size.**
+
+### What stands in the way
+
+- **The reconnection sets the p99.** Its first seconds have over 1% of the samples: 6,000 handshakes and as many standby connections, three writers in each shard for 4 s, and an estimate of the whole grid after its silence.
+- Near the minimum rate, the gateways and the log nodes each still use about 0.8 cores more than before the outage. That is not traced; candidates are 6,000 keepalives a second, and the 20 gateways that ignore credits.
+- On a machine that the storm fills, replay runs near 0.7M readings/s. The four-hour replay on separate machines has not been run with this limit.

@@ -43,7 +43,7 @@ class VersionAgeLimit:
         if replay_readings_per_s <= MIN_RATE or self._slow_age_s < (1 - ALLOWED_FRACTION) * baseline_s:
             ages_s.append(self._age_s)  # The age is that of the live traffic, or that has become lighter.
         if self._age_s > limit_s:
-            self.readings_per_s = max(MIN_RATE, 0.7 * min(self.readings_per_s, replay_readings_per_s))
+            self.readings_per_s = max(MIN_RATE, 0.85 * min(self.readings_per_s, replay_readings_per_s))
         else:
             self.raise_limit()
 
