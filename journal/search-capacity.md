@@ -1,7 +1,7 @@
 # More searches for the same cores
 
 **Problem.** Since [a late search withholds values](bugs/N210-late-searches.md), coverage under field conditions depends on how often each area is searched.
-The aim was a search that is several times cheaper. **That was missed: it is 13% cheaper.** The larger gains came from the order of searches and from their share of a worker's time.
+The aim was a search that is several times cheaper. **That was missed: it is 13% cheaper.** The larger gain came from the searches' share of a worker's time.
 This continues [search-throughput](search-throughput.md).
 
 All figures are from a 32-core virtual machine beside other load, where the CPU time of the same work varied by up to 70%. So times were compared only between processes that ran
@@ -55,7 +55,7 @@ a search would take 2 ms. By `perf`, a real worker spends 44% in kernels, 22% in
 | Aligned blocks, and pairs loaded as vectors | A factorization 242 to 232 µs, and 161 to 143; the same bits | Yes |
 | One scorer for each search, where alignment had built two | About 1.5% by the profile | Yes |
 | **These three together** | 34.7 to 30.0 ms. All 102 explanations, positions and rejections are the same; some variances of nearly undetermined values differ by rounding. | |
-| A conflict moves its search's deadline forward by 0.8 s; by 2 s | `field_pegase`: 10.5% unknown to 8.8; 8.7. `field_storm` at 4 s, by 1.5 s: none, since two thirds of its areas have one. | 1.5 s |
+| A conflict moves its search's deadline forward by 0.8 s; by 2 s (`experiments/conflicts_first.patch`) | `field_pegase`: 10.5% unknown to 8.8; 8.7. `field_storm` at 4 s, by 1.5 s: none, since two thirds of its areas have one. | No; see the results |
 | A worker starts every search whose evidence is local | It had started at most one for each 12 ms of the interval. That limit, not the budget, set the 3.5 s of `field_storm`'s replay on one worker. | Yes |
 | A worker that leaves requested evidence unused requests that of twice as many searches as it started | It had requested that of up to 18 to 25 searches, and started 2 to 4. Collecting and encoding took 5% of an attempt; the gain was not measured. | Yes |
 | A search frees its solutions when it ends; the steps of a suspected shunt are tabulated once | About 1% and 2% of an attempt under field conditions, by the profile | Yes |
@@ -84,12 +84,16 @@ Replays of 26 s of `field_pegase` on 4 workers and unused seeds. The budget coun
 
 | Seed | Variant | Unknown, % | False values | Violations of P5 |
 |---|---|---|---|---|
-| 62310 | 220 ms apart, budget 0.7: 9e68dd53; now | 12.2; 11.0 | 46; 71 | 2; 5 |
+| 62310 | 220 ms apart, budget 0.7: 9e68dd53; with conflicts first, by 1.5 s | 12.2; 11.0 | 46; 71 | 2; 5 |
 | 62311 | | 14.0; 13.2 | 153; 115 | 10; 8 |
+| 62312 | | 6.8; 6.7 | 32; 75 | 4; 3 |
 | 62314 | A machine of half the speed: 260 ms apart with 0.4; 460 ms with 0.6 | 19.1; 10.4 | 139; 59 | 8; 7 |
+| 62315 | | 23.4; 16.2 | 275; 164 | 27; 29 |
 
-The last pair stands for the two pauses, with budgets that were estimated; the second has 43% fewer versions in which to count false values.
-`field_storm --seed 5102 --readings-per-s 1500000 --interval-ms 400 --search-budget 6` now has 14.7% unknown and 9 violations, where N210's note has 25.9% and 8.
+**Conflicts first was removed again.** It gained 0.7 points, with 261 false values for 231 and 16 violations for 16. That may be chance, but it defers the search that would end a wrong
+conclusion without a residual. The last two rows stand for the two pauses, with estimated budgets; the second has 43% fewer versions in which to count false values.
+They and the next figure still had that order.
+`field_storm --seed 5102 --readings-per-s 1500000 --interval-ms 400 --search-budget 6` had 14.7% unknown and 9 violations, where N210's note has 25.9% and 8.
 
 ## What stands in the way
 

@@ -187,11 +187,9 @@ async def test_searches_start_although_their_workers_are_never_idle_before_the_n
     assert rejections["sensor_index"].tolist() == faulty.tolist()
 
 
-def estimate_without_searches(estimator, step, faulty_branch=None):
+def estimate_without_searches(estimator, step):
     system = estimator.system
     case = create_case(system, time_s=0.1 * step, noise=0)
-    if faulty_branch is not None:
-        case.value[case.find_sensors(SensorKind.P_FLOW_MW, faulty_branch, 0)] += 80
     area_worker, (exchange,) = np.zeros(system.partition.area_count, np.int32), create_memory_exchanges(1)
     asyncio.run(estimator.estimate(case.as_of_us, dict(enumerate(case.get_frames())), area_worker, 0, exchange))
 
@@ -201,19 +199,6 @@ def list_started_areas(estimator, monkeypatch):
     while estimator.advance_deferred_search():
         pass
     return [explainer._area for explainer, *_ in starts]
-
-
-def test_a_conflict_is_searched_before_older_requests_without_one(estimator, monkeypatch):
-    estimate_without_searches(estimator, 1)
-    branch = find_meshed_branches(estimator.system, False, 1)[0]
-    faulty_area = np.searchsorted(estimator.system.partition.branch_start, branch, "right") - 1
-    quiet_area = (faulty_area + 4) % 8
-    estimator.get_area(quiet_area).explainer.request_search(Urgency.DEFERRABLE)
-    for step in range(2, 13):
-        estimate_without_searches(estimator, step)
-    estimate_without_searches(estimator, 13, branch)
-    areas = list_started_areas(estimator, monkeypatch)
-    assert areas.index(faulty_area) < areas.index(quiet_area)
 
 
 def test_a_worker_with_time_starts_every_search_whose_evidence_is_local(monkeypatch):

@@ -383,8 +383,6 @@ MAX_REFRESH_DELAY_US = 2_000_000
 """Fitted: a routine refresh that is later than this counts as a pending search."""
 SEARCH_SLACK_US = 400_000
 """Fitted: what each lower urgency adds to the deadline by which a worker orders its searches."""
-CONFLICT_LEAD_US = 1_500_000
-"""Fitted: what a conflict takes off that deadline, since it keeps all buses within its reach from being cleared."""
 MISFIT_RETRY_US = 3_000_000
 """Fitted: between searches for a misfit that no single reading shows."""
 BACKLOG_WAIT_US = 400_000
