@@ -315,3 +315,56 @@ def test_the_first_answer_after_a_reconnection_counts_if_none_was_outstanding():
     rtu.reconnect()
     rtu.send_asdu(3, b"\x01")
     assert rtu.get_value("cb") == OPEN
+
+
+def send_events_until_interrogated(rtu):
+    """The link is never silent, so nothing proves the queue empty."""
+    for step in range(50):
+        output = rtu.advance_time(0.1) + rtu.send_asdu(13, struct.pack("<fB", step, 0), 3, cause=3)
+        if TEST_ACTIVATION in output:
+            output += rtu.receive_data(
+                rtu.create_frame(13, struct.pack("<fB", step, 0), 3, cause=3) + TEST_CONFIRMATION
+            )
+        if INTERROGATION in output:
+            rtu.acknowledgement += 1
+            return
+    raise AssertionError("no interrogation was sent within 5 s")
+
+
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_the_rest_of_an_answer_that_events_have_interrupted_is_not_the_present_value(is_refused):
+    """D701. A device may refuse an interrogation while another one runs."""
+    rtu = Rtu()
+    rtu.acknowledgement = 1
+    rtu.send_asdu(13, struct.pack("<fB", 1, 0), 2)
+    send_events_until_interrogated(rtu)
+    if is_refused:
+        rtu.send_asdu(100, b"\x14", 0, 0x47)
+        send_events_until_interrogated(rtu)
+    rtu.send_asdu(3, b"\x02")
+    rtu.send_asdu(100, b"\x14", 0, 10)
+    assert rtu.get_value("cb") is None
+    rtu.send_asdu(3, b"\x01")
+    assert rtu.get_value("cb") == OPEN
+
+
+def test_each_answer_of_a_busy_device_that_never_terminates_them_counts():
+    rtu = Rtu()
+    rtu.acknowledgement = 1
+    for element, position in [(b"\x02", CLOSED), (b"\x01", OPEN)] * 2:
+        rtu.send_asdu(13, struct.pack("<fB", 1, 0), 2)
+        rtu.send_asdu(3, element)
+        assert rtu.get_value("cb") == position
+        send_events_until_interrogated(rtu)
+
+
+def test_a_confirmation_ahead_of_a_backlog_does_not_make_its_answer_the_present_value():
+    """D702. The backlog has an answer to another process's request."""
+    rtu = Rtu()
+    rtu.send_asdu(100, b"\x14", 0, 7)
+    rtu.send_asdu(13, struct.pack("<fB", 1, 0), 2, cause=3)
+    rtu.send_asdu(3, b"\x02")
+    assert INTERROGATION in rtu.end_interrogation()
+    assert rtu.get_value("cb") is None
+    rtu.send_asdu(3, b"\x01")
+    assert rtu.get_value("cb") == OPEN

@@ -31,7 +31,7 @@ MAX_ANSWER_DELAY_US = 60_000_000
 MIN_LENGTH, MAX_LENGTH = 4, 253
 START_ACTIVATION, START_CONFIRMATION, TEST_ACTIVATION, TEST_CONFIRMATION = 0x07, 0x0B, 0x43, 0x83
 END_OF_INITIALIZATION, INTERROGATION = 70, 100
-ACTIVATION, ACTIVATION_CONFIRMATION = 6, 7
+ACTIVATION, ACTIVATION_CONFIRMATION, ACTIVATION_TERMINATION = 6, 7, 10
 CAUSE_MASK = 0x3F
 GLOBAL_STATION = 0xFFFF
 _CONTROL = struct.Struct("<BBHH")
@@ -110,10 +110,11 @@ class Iec104Session:
                 continue
             self._count_frames(frame_count, acknowledgement)
             if station in self._interrogation_times_us:
-                self._interrogation_times_us[station] = now_us
                 is_polled = SAMPLES["flags"][:sample_count] & IS_POLLED != 0
-                self._answers.record_values(station, int(np.count_nonzero(is_polled)))
-                if self._answers.may_be_stale(station):  # As events, they would match the next answer: a false proof.
+                if is_answer := self._answers.record_values(station, SAMPLES["key"][:sample_count][is_polled]):
+                    self._interrogation_times_us[station] = now_us
+                # As events, stale values would match the next answer: a false proof.
+                if not is_answer or self._answers.may_be_stale(station):
                     events = SAMPLES[:sample_count][~is_polled]
                     SAMPLES[: len(events)], sample_count = events, len(events)
             elif station >= 0:  # It answers a request that has timed out, or one of an earlier connection.
@@ -125,11 +126,16 @@ class Iec104Session:
         self._acknowledge_frames(self._device.acknowledgement_count, now_us)
 
     def _examine_first_frame(self, header: bytes) -> None:
-        """Unless it answers this connection's interrogation, the device has a queue from before."""
+        """Unless it answers this connection's interrogation, the device has a queue from before.
+
+        A confirmation can overtake that queue, so the frame after it decides.
+        """
         type_id, _, cause, _, _ = _ASDU_HEADER.unpack_from(header, _CONTROL.size)
-        if type_id != END_OF_INITIALIZATION:
+        has_request = _CONTROL.unpack_from(header)[3] != 0
+        is_confirmation = has_request and (type_id, cause) == (INTERROGATION, ACTIVATION_CONFIRMATION)
+        if type_id != END_OF_INITIALIZATION and not is_confirmation:
             is_answer = type_id == INTERROGATION or cause & CAUSE_MASK == STATION_INTERROGATION
-            self._answers.record_first_frame(is_answer and _CONTROL.unpack_from(header)[3] != 0)
+            self._answers.record_first_frame(is_answer and has_request)
 
     def _acknowledge_frames(self, min_count: int, now_us: int) -> None:
         if (self._receive_sequence - self._acknowledged_sequence) % SEQUENCE_MODULUS >= min_count:
@@ -180,6 +186,9 @@ class Iec104Session:
             self.request_snapshot()
         elif type_id != INTERROGATION:
             self.skipped_count += qualifier & 0x7F
+        is_termination = (type_id, cause) == (INTERROGATION, ACTIVATION_TERMINATION)
+        if is_termination and self._answers.finish_unterminated_answer(station):
+            return
         is_end = type_id == INTERROGATION and cause != ACTIVATION_CONFIRMATION  # Terminated or refused.
         if station in self._interrogation_times_us:
             if is_end and self._answers.may_be_stale(station):

@@ -7,6 +7,8 @@ them. So an interrogation is repeated at once for each earlier one that is unans
 from collections import Counter
 from collections.abc import Iterable
 
+from gridtwin.arrays import Int64Array
+
 MAX_UNANSWERED_COUNT = 8
 """For each station. It bounds the repetitions after a station has long ignored its interrogations."""
 
@@ -25,6 +27,10 @@ class AnswerTracker:
         self._value_counts = Counter[int]()
         """By station, in its newest answer."""
         self._expected_value_counts: dict[int, int] = {}
+        self._first_keys: dict[int, int] = {}
+        """By station, of the first value of its newest answer."""
+        self._unterminated_stations: set[int] = set()
+        """Their last answer has ended with its timeout, so its remainder may still be queued."""
 
     def may_be_stale(self, station: int) -> bool:
         """Return whether the answer that is arriving can be for an earlier interrogation."""
@@ -34,11 +40,26 @@ class AnswerTracker:
         self.awaits_first_frame, self._has_earlier_queue = False, not is_answer
 
     def record_request(self, station: int) -> None:
-        self._stale_counts.setdefault(station, count := self._unanswered_counts.get(station, 0))
-        self._unanswered_counts[station], self._value_counts[station] = min(count + 1, MAX_UNANSWERED_COUNT), 0
+        self._stale_counts.setdefault(station, self._unanswered_counts.get(station, 0))
+        self._value_counts[station] = 0
+        self._count_request(station)
 
-    def record_values(self, station: int, value_count: int) -> None:
-        self._value_counts[station] += value_count
+    def record_values(self, station: int, keys: Int64Array) -> bool:
+        """Return False if `keys` can be the remainder of an unterminated answer. The next begins with the same key."""
+        if station in self._unterminated_stations and keys[0] != self._first_keys[station]:
+            return False
+        self._unterminated_stations.discard(station)
+        if not self._value_counts[station]:
+            self._first_keys[station] = int(keys[0])
+        self._value_counts[station] += len(keys)
+        return True
+
+    def finish_unterminated_answer(self, station: int) -> bool:
+        """For a termination. Return whether it belongs to an answer that has already ended with its timeout."""
+        if is_late := station in self._unterminated_stations:
+            self._unterminated_stations.remove(station)
+            self._terminating_stations.add(station)
+        return is_late
 
     def record_termination(self, station: int) -> None:
         self._terminating_stations.add(station)
@@ -50,15 +71,23 @@ class AnswerTracker:
         self._expected_value_counts[station] = value_count or expected_count
         if is_complete := value_count >= expected_count and station not in self._terminating_stations:
             self._record_answer(station)
+            self._unterminated_stations.add(station)
         else:
             self._stale_counts.pop(station, None)
+            if station in self._unterminated_stations:  # No answer has followed it, so it counts as unanswered again.
+                self._unterminated_stations.remove(station)
+                self._count_request(station)
         return is_complete
 
     def record_empty_queue(self, interrogated_stations: Iterable[int]) -> None:
         self._unanswered_counts.clear()
+        self._unterminated_stations.clear()
         self._unanswered_counts.update(dict.fromkeys(interrogated_stations, 1))
         self._stale_counts = dict.fromkeys(self._unanswered_counts, 0)
         self.awaits_first_frame = self._has_earlier_queue = False
+
+    def _count_request(self, station: int) -> None:
+        self._unanswered_counts[station] = min(self._unanswered_counts.get(station, 0) + 1, MAX_UNANSWERED_COUNT)
 
     def _may_be_foreign(self, station: int) -> bool:
         return self._has_earlier_queue and station not in self._answered_stations
