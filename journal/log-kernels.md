@@ -25,7 +25,7 @@ The largest single one was the decoder's `is_breaker[wire_index]`, which also de
 ## Changes
 
 `experiments/log_shard/measure_kernels.py` passes one shard's storm through the kernels, and prints digests of entries, frames, steps and summaries. **All digests are unchanged**,
-so replicas of 0.5.0 give the same bytes. Figures are thousandths of a core, from pairs that ran at the same time on one core beside other load; unchanged kernels differ by up to 13% within a pair, to the disadvantage of the run that ends first.
+and frames and steps also equal the earlier code's on the traffic of `field_small`, `smoke` and `bad_telemetry`, with suppressions. Figures are thousandths of a core, from pairs that ran at the same time on one core beside other load; unchanged kernels differ by up to 13% within a pair, to the disadvantage of the run that ends first.
 
 | Kernel | Before | After | Change |
 |---|---|---|---|
