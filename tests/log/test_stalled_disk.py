@@ -19,18 +19,25 @@ STALL_ENTRY_COUNT = 100
 """One shard's entries in 2 s of the storm."""
 
 
+async def wait_for_storing_peers(cluster):
+    cores = [service.replica.core for service in cluster.services.values()]
+    await wait_until(lambda: all(len(core.get_storing_statuses(time.monotonic())) == 2 for core in cores))
+
+
 @pytest.fixture
 async def cluster(tmp_path):
     async with LogCluster(tmp_path, limits={"contact_timeout_s": TIMEOUT_S}) as cluster:
+        await wait_for_storing_peers(cluster)
         yield cluster
 
 
 @contextlib.contextmanager
 def stall_disk(replica, error=None):
-    """On exit the waiting write continues, or fails with `error`."""
-    is_released, write_entries = threading.Event(), replica.store.write_entries
+    """On exit the waiting write continues, or fails with `error`. It yields an event for the start of that write."""
+    is_started, is_released, write_entries = threading.Event(), threading.Event(), replica.store.write_entries
 
     def write_entries_late(entries):
+        is_started.set()
         is_released.wait()
         if error is not None:
             raise error
@@ -38,7 +45,7 @@ def stall_disk(replica, error=None):
 
     replica.store.write_entries = write_entries_late
     try:
-        yield
+        yield is_started
     finally:
         replica.store.write_entries = write_entries
         is_released.set()
@@ -46,6 +53,12 @@ def stall_disk(replica, error=None):
 
 def get_cut(entry_id):
     return encode_cut(None, {entry_id.stream_id: entry_id.index + 1})
+
+
+async def wait_for_receipts(core, stream_id, count):
+    """Peers report them with their heartbeats, which the test's appends could otherwise outrun."""
+    stream = core.streams[stream_id]
+    await wait_until(lambda: all(peer.get_received_count(stream) >= count for peer in core.peers.values()))
 
 
 def scan_payloads(replica, cut, start_us=0, start_counts=None):
@@ -61,6 +74,7 @@ async def test_a_replica_follows_the_storm_while_its_disk_stalls_for_two_seconds
             entry_id = await cluster.append("a0", payload)
             await replica.wait_for_cut(get_cut(entry_id), TIMEOUT_S)
             assert len(delivered) == count
+            await wait_for_receipts(cluster["a0"].core, entry_id.stream_id, count - 20)
         assert (entry_id.index, replica.core.streams[entry_id.stream_id].durable_count) == (len(payloads) - 1, 0)
         appended_s = time.monotonic()
         await wait_until(lambda: replica.core.live_completeness.complete_s > appended_s)
@@ -100,9 +114,10 @@ async def test_a_scan_includes_the_entries_that_wait_for_the_disk(cluster, kind)
 
 async def test_entries_whose_write_fails_after_their_delivery_are_stored_later_and_delivered_once(cluster):
     replica, payloads = cluster["c0"], [b"0", b"1", b"2"]
-    with stall_disk(replica, OSError(errno.EIO, "the disk has failed")):
+    with stall_disk(replica, OSError(errno.EIO, "the disk has failed")) as is_started:
         entry_ids = [await cluster.append("a0", payload) for payload in payloads[:2]]
         await replica.wait_for_cut(cut := get_cut(entry_ids[-1]), TIMEOUT_S)
+        await wait_until(is_started.is_set)
     await wait_until(lambda: replica.core._write_retry_s > 0)
     assert scan_payloads(replica, cut) == payloads[:2]
     await cluster.append("a0", payloads[2])

@@ -1,7 +1,7 @@
 """Measures acknowledgements and a version's syncs on an emulated disk with one queue, without gateways or workers.
 
 One shard of the storm and a result shard share the disk. Run it from the repository's root, with PYTHONPATH=.
-Usage: measure_queue.py DISK_INDEX [--without-pacing]
+Usage: measure_queue.py DISK_INDEX [--without-pacing | --without-pauses]
 """
 
 import asyncio
@@ -15,6 +15,7 @@ from pathlib import Path
 
 import numpy as np
 
+from gridtwin.log import write_pacing
 from gridtwin.log.core import ReplicationCore
 from gridtwin.log.entries import StreamKind
 from tests.log.harness import LogCluster
@@ -76,8 +77,10 @@ async def measure_cluster(cluster):
 
 async def main():
     name, get_bytes_per_s = list(DISKS.items())[int(sys.argv[1])]
-    if not (is_paced := "--without-pacing" not in sys.argv):
+    if "--without-pacing" in sys.argv:
         ReplicationCore.can_peers_commit = lambda *_: False
+    if "--without-pauses" in sys.argv:
+        write_pacing.MAX_PAUSE_S = 0.0
     emulate_disk(get_bytes_per_s, counts := [])
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
         async with LogCluster(Path(directory), result_shard_count=1) as cluster:
@@ -85,7 +88,7 @@ async def main():
                 cluster[replica_name]._publisher.listeners[:] = [lambda _: None]
             await cluster.append("a0", b"first")
             acknowledgements, versions = await measure_cluster(cluster)
-    print(f"{name}, {is_paced=}: {acknowledgements=} {versions=} MB={sum(counts) / 1e6:.0f}", flush=True)
+    print(f"{name}, {sys.argv[2:]}: {acknowledgements=} {versions=} MB={sum(counts) / 1e6:.0f}", flush=True)
 
 
 if __name__ == "__main__":

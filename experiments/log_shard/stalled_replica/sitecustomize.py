@@ -1,6 +1,7 @@
 """Stalls a disk for STALL_S in every STALL_PERIOD_S of a traced run: in turn, that of each log node in STALLED_NODES.
 
 The stalls begin STALL_DELAY_S after a node's first write of readings or results. See run.sh.
+WITHOUT_PACING turns the pacing of the third copy off.
 With REPORT_BLOCKED_LOOPS, each node appends its main thread's stack to a file whenever that waits for a disk or a lock.
 """
 

@@ -154,14 +154,24 @@ class ReplicationCore:
 
     def is_waiting_for_disks(self, now_s: float) -> bool:
         """Whether both peers answer, and have received this replica's oldest live entry that is not committed."""
-        own, max_silence_s = (
-            self._own_streams.get(StreamKind.LIVE),
-            RESPONSIVE_HEARTBEAT_COUNT * self.limits.heartbeat_interval_s,
-        )
+        own = self._own_streams.get(StreamKind.LIVE)
         return own is not None and all(
-            now_s - peer.contact_s < max_silence_s and peer.get_received_count(own.state) > own.state.committed_count
+            self._is_responsive(peer, now_s) and peer.get_received_count(own.state) > own.state.committed_count
             for peer in self.peers.values()
         )
+
+    def can_peers_commit(self, stream: StreamState, min_count: int, now_s: float) -> bool:
+        """Whether `stream` is written here, and two peers that form a quorum answer and have synced `min_count`."""
+        if not stream.is_written_here or all(self.name in pair for pair in self._quorums):
+            return False
+        return all(
+            self._is_responsive(peer, now_s) and stream.peer_counts.get(name, 0) >= min_count
+            for name, peer in self.peers.items()
+        )
+
+    def _is_responsive(self, peer: PeerState, now_s: float) -> bool:
+        is_recent = now_s - peer.contact_s < RESPONSIVE_HEARTBEAT_COUNT * self.limits.heartbeat_interval_s
+        return is_recent and peer.status is not None and peer.status.is_storing
 
     def require_entries(self, counts: Mapping[int, int]) -> None:
         """Note that the entries below `counts` are committed. The replica is not complete until it shows them."""
