@@ -87,13 +87,31 @@ Replays of 26 s of `field_pegase` on 4 workers and unused seeds. The budget coun
 | 62310 | 220 ms apart, budget 0.7: 9e68dd53; with conflicts first, by 1.5 s | 12.2; 11.0 | 46; 71 | 2; 5 |
 | 62311 | | 14.0; 13.2 | 153; 115 | 10; 8 |
 | 62312 | | 6.8; 6.7 | 32; 75 | 4; 3 |
+| 62313 | | 9.3; 8.4 | 40; 41 | 1; 1 |
 | 62314 | A machine of half the speed: 260 ms apart with 0.4; 460 ms with 0.6 | 19.1; 10.4 | 139; 59 | 8; 7 |
 | 62315 | | 23.4; 16.2 | 275; 164 | 27; 29 |
+| 62316 | | 32.0; 19.4 | 93; 30 | 10; 9 |
 
-**Conflicts first was removed again.** It gained 0.7 points, with 261 false values for 231 and 16 violations for 16. That may be chance, but it defers the search that would end a wrong
-conclusion without a residual. The last two rows stand for the two pauses, with estimated budgets; the second has 43% fewer versions in which to count false values.
-They and the next figure still had that order.
-`field_storm --seed 5102 --readings-per-s 1500000 --interval-ms 400 --search-budget 6` had 14.7% unknown and 9 violations, where N210's note has 25.9% and 8.
+**Conflicts first was removed again.** It gained 0.7 points, with 302 false values for 271 and 17 violations for 17. That may be chance, but it defers the search that would end a wrong
+conclusion without a residual. The last three rows stand for the two pauses, with estimated budgets; the second has 43% fewer versions in which to count false values.
+They and the following figures still had that order.
+
+`field_storm --seed 5102 --readings-per-s 1500000 --interval-ms 400 --search-budget 6` had 14.7% unknown, 80 false values and 9 violations, the longest of 4.6 s. 9e68dd53 had 25.8%, 145, 10 and 3.6 s.
+100 instances from seed 623000 with a budget of 0.15 had a coverage of 98.0% for 97.6%, and no failure other than of coverage; both had one lasting error before exemptions.
+
+**On a cluster,** `field_storm` with seed 62302 and `--skip-accuracy`, one run each, both with conflicts first. The ranges are of means over 3 s, in the last 33 s.
+
+| | Pause of 50 ms | Longer pause |
+|---|---|---|
+| Interval, ms | 266 to 365 | 387 to 553 |
+| Searches' share of the time, % | 38 | 55 |
+| Searches a second on each worker | 8 | 13 |
+| Unknown flows, % | 32 to 65 | 17 to 31 |
+| Freshness p50, ms | 979 | 913 |
+| Longest false value, s; their share | 0.86; 5e-7 | 0.92; 1.5e-6 |
+| Server cores | 16.9 | 16.9 |
+
+History queries timed out in both runs. In the second, so did the one after the run, which violates P8; that was not traced. The final code has not run on a cluster.
 
 ## What stands in the way
 
