@@ -90,7 +90,7 @@ A standby's first requests also waited 50 to 90 ms for TLS handshakes.
 |---|---|
 | The leading sequencer asks an etcd leader on its host to hand over | With the next two, six faults of those machines and of etcd's leader left at most 839 ms. They were not measured apart. |
 | A standby keeps a leader's connections open | A term's first request reached the last worker after 6 to 30 ms, instead of 84 to 127 |
-| An area's checkpoint codec, and a home area's initial tables, are built at the start | The slowest worker's frames and adoption took 140 to 175 ms after a loss, against 90 to 265 |
+| An area's checkpoint codec, and a home area's initial tables, are built at the start | The slowest worker's frames and adoption took 93 to 175 ms after a loss, against 90 to 265 |
 
 Spreading a lost worker's areas over all others would save about 120 ms of adoption, but makes every worker write keyframes, and adds six hops to each later attempt. It was not built.
 
