@@ -76,6 +76,7 @@ frames took 146, 106 and 107 ms.
 - **Round trips to an idle process** separated every slow episode of four runs from every other machine, and found the host within 1 to 2 s. A sequencer cannot see that its own machine is slow, so standbys probe too.
 - **A handover that raced with the old leader's commits** took 1.6 s. The leader now holds its commits for 250 ms, and the standby had the term after 120 and 190 ms.
 - **Each change of workers costs one version 250 to 400 ms,** so an episode of a few seconds is not worth it. An exclusion therefore lasts 30 s beyond the episode.
+- **A host can be slow only while it has work.** In the replay's run one was excluded five times in 190 s, twice within 4 s of its return. The exclusion now doubles when it recurs.
 - **Not built:** computing the top of the merge tree on every worker would save three hops of 2.5 ms, and send 7 MB instead of 2 in each attempt. Its messages have 210 to 420 kB.
 
 ## Faults

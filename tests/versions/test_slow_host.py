@@ -78,6 +78,17 @@ def test_an_excluded_host_is_used_when_too_few_other_workers_remain():
     assert detector.select_workers(workers[:6], 1.0) == workers[:6]
 
 
+def test_a_host_that_is_slow_only_while_it_has_work_returns_ever_more_rarely():
+    detector, return_times_s = SlowHostDetector({}), []
+    for time_s in range(1500):
+        if detector.get_excluded_host(time_s) is None:
+            return_times_s.append(time_s)
+            detector.exclude_host(HOSTS[0], time_s)
+    assert return_times_s == [0, 30, 90, 210, 450, 930, 1410]
+    detector.exclude_host(HOSTS[0], 5000)
+    assert detector.get_excluded_host(5000 + EXCLUSION_S) is None
+
+
 def test_sequencers_that_disagree_do_not_alternate():
     detector = SlowHostDetector({})
     for time_s in range(60):

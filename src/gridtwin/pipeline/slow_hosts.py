@@ -34,6 +34,9 @@ EXCLUSION_S = 30.0
 """After the host was last found slow."""
 REPLACEMENT_DELAY_S = 5.0
 """After the same time, another host can be excluded instead. Sequencers that disagree then do not alternate."""
+MAX_BACKOFF_FACTOR = 16
+"""Both times double, up to this factor, when a host is excluded again: it may be slow only while it has work."""
+BACKOFF_MEMORY_S = 900.0
 
 
 class SlowHostDetector:
@@ -44,6 +47,9 @@ class SlowHostDetector:
         """Of the configured workers, by name."""
         self._round_trips_s: defaultdict[str, deque[float]] = defaultdict(lambda: deque(maxlen=SAMPLE_COUNT))
         self._excluded_host, self._found_at_s = "", -math.inf
+        self._backoff_factor = 1
+        self._histories: dict[str, tuple[int, float]] = {}
+        """By host, its last backoff factor and `_found_at_s`."""
 
     def record_round_trip(self, host: str, round_trip_s: float | None) -> None:
         if round_trip_s is None:
@@ -64,11 +70,16 @@ class SlowHostDetector:
         return max(slow_hosts, key=lambda host: (host == self._excluded_host, delays_s[host]), default=None)
 
     def exclude_host(self, host: str, now_s: float) -> None:
-        if host == self._excluded_host or now_s - self._found_at_s >= REPLACEMENT_DELAY_S:
-            self._excluded_host, self._found_at_s = host, now_s
+        if host != (excluded_host := self.get_excluded_host(now_s)):
+            if excluded_host is not None and now_s - self._found_at_s < self._backoff_factor * REPLACEMENT_DELAY_S:
+                return
+            factor, found_at_s = self._histories.get(host, (1, -math.inf))
+            self._backoff_factor = min(2 * factor, MAX_BACKOFF_FACTOR) if now_s - found_at_s < BACKOFF_MEMORY_S else 1
+        self._excluded_host, self._found_at_s = host, now_s
+        self._histories[host] = self._backoff_factor, now_s
 
     def get_excluded_host(self, now_s: float) -> str | None:
-        return self._excluded_host if now_s - self._found_at_s < EXCLUSION_S else None
+        return self._excluded_host if now_s - self._found_at_s < self._backoff_factor * EXCLUSION_S else None
 
     def select_workers(self, workers: list[str], now_s: float) -> list[str]:
         if (host := self.get_excluded_host(now_s)) is None:
