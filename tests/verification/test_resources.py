@@ -46,4 +46,4 @@ def test_memory_growth_ignores_the_first_half_and_single_peaks(simulation):
     check_servers(simulation, log.build_record(Findings()), findings)
     growths = [findings.maxima[f"{name}_memory_growth_gib_per_min"] for name in ("role_log", "role_worker", "server")]
     assert growths == pytest.approx([0.6, 0.0, 0.6], abs=1e-3)
-    assert (findings.sums["server_cores"], findings.sums["compaction_cores"]) == pytest.approx((1.75, 0.25))
+    assert (findings.sums["server_cores"], findings.sums["compaction_cores"]) == pytest.approx((2.0, 0.25))

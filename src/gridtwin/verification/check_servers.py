@@ -30,7 +30,7 @@ def check_servers(simulation: Simulation, record: ServerRecord, findings: Findin
         )
         peak_gib = memory_gib[node_index].max()
         for key in ("server_cores", f"role_{role}_cores"):
-            findings.add_sum(key, cores - background_cores)
+            findings.add_sum(key, cores)
         findings.add_sum("contingency_cores" if role == "whatif" else "compaction_cores", background_cores)
         findings.add_sum(f"role_{role}_memory_gib", peak_gib)
         findings.add_maximum(f"role_{role}_busiest_node_cores", cores)
