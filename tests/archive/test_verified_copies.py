@@ -220,8 +220,9 @@ def test_scrubbing_repairs_an_audit_file_that_nobody_reads(tmp_path):
         (path := audit_files.AuditFiles(directory).get_path(number)).write_bytes(b"records %d" % number)
         os.utime(path, (0, 0))
     config = SimpleNamespace(log=log_config, get_nodes=lambda _: (), total_shard_count=0, blob_shards=[])
+    node = SimpleNamespace(role="api")
     audit_log = AuditLog(
-        SimpleNamespace(data_directory=directory, config=config, peers=None, server=Mock(), clock=None), None
+        SimpleNamespace(data_directory=directory, config=config, node=node, peers=None, server=Mock(), clock=None), None
     )
     audit_log._archive_files()
     for path in (min(archive.glob("audit/*/*")), *mirror.glob("audit/*/*")):
