@@ -7,12 +7,13 @@ import numpy as np
 import pytest
 
 from gridtwin.estimation.solver import structure_cache
-from gridtwin.model.sensors import SensorKind
+from gridtwin.model.sensors import Position, SensorKind
 from gridtwin.model.state import Label
 from gridtwin.topology import estimator
 from gridtwin.topology.estimator import TopologyEstimator
 from tests.topology.support import (
     Workers,
+    assert_no_false_value,
     create_substations,
     find_loaded_coupler,
 )
@@ -47,6 +48,23 @@ def test_split_beyond_the_limit_is_unknown(monkeypatch):
     workers = start_workers(system := create_substations("double_busbar"))
     assert_settles(results := workers.run(8, [coupler := find_loaded_coupler(system)]), is_complete=False)
     assert results[-1][1].buses["label"][system.grid.branches.from_bus_index[coupler], 0] == Label.UNKNOWN
+
+
+@pytest.mark.parametrize("was_expanded", [False, True])
+def test_false_split_beyond_the_limit_is_unknown_until_it_is_expanded_or_ends(monkeypatch, was_expanded):
+    monkeypatch.setattr(estimator, "MAX_IDLE_COUNT", 0)
+    workers = start_workers(system := create_substations("double_busbar"))
+    reports = {find_loaded_coupler(system): Position.OPEN}
+    workers.run(8 * was_expanded, reports=reports)
+    with monkeypatch.context() as patch:
+        patch.setattr(estimator, "MAX_EXPANDED_NODE_COUNT", 0)
+        assert_settles(workers.run(6, reports=reports), is_complete=False)
+        assert not workers.estimators[0].expanded_groups
+        workers.replace_worker(0)
+        assert_no_false_value(*workers.run(1, reports=reports)[0])
+    assert_settles(workers.run(8, reports=reports), is_complete=False)
+    assert len(workers.estimators[0].expanded_groups) == 1
+    assert_settles(workers.run(8))
 
 
 @pytest.fixture

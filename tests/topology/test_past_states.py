@@ -20,6 +20,7 @@ from tests.topology.support import (
     find_loaded_coupler,
     find_loaded_line,
     list_line_breakers,
+    set_report,
 )
 from tests.topology.test_live import start_workers
 
@@ -69,6 +70,16 @@ def test_groups_beyond_the_limit_have_no_false_value(monkeypatch, fault, is_grid
     estimate.require_buses([0])
     assert_no_false_value(case, state := estimate.compute_state({}))
     assert not (estimate._reduction.is_expanded & ~estimate._reduction.groups.is_irreducible).any()
+    assert (state.buses["label"][:, 0] != Label.UNKNOWN).mean() > 0.5
+
+
+def test_late_false_split_beyond_the_limit_has_no_false_value(monkeypatch):
+    monkeypatch.setattr(substations, "MAX_EXPANDED_NODE_COUNT", 0)
+    results = start_workers(system := create_substations("double_busbar")).run(3)
+    case, versions = results[1][0], [Version(results[i][0].as_of_us, results[i][1]) for i in (0, 2)]
+    frames = set_report(case, find_loaded_coupler(system), Position.OPEN).get_frames()
+    estimate = create_past_estimate(system, case.as_of_us, dict(enumerate(frames)), versions)
+    assert_no_false_value(case, state := estimate.compute_state({}))
     assert (state.buses["label"][:, 0] != Label.UNKNOWN).mean() > 0.5
 
 

@@ -24,6 +24,7 @@ from gridtwin.model.system import System
 from gridtwin.topology.groups import SwitchGroups, has_topology
 from gridtwin.topology.injections import InjectionMemory
 from gridtwin.topology.layout import Need
+from gridtwin.topology.limits import withhold_groups
 from gridtwin.topology.positions import get_tables
 
 MAX_EXPANDED_NODE_COUNT = 40_000
@@ -137,9 +138,11 @@ class ReducedPastEstimate(PastEstimate):
         put_records(memory.records, slice(None), self._injections)
         whole = allocate_state(len(system.grid.buses), len(system.grid.branches), len(system.breakers))
         parts = zip(split_state(reduction.system, reduced), split_state(system, whole), strict=True)
+        is_withheld = (self._initial_needs == Need.REQUIRED) & ~reduction.is_expanded
         for area, (part, view) in enumerate(parts):
             frame, base = self._whole_frames.get(area), self._base_areas.get(area)
             state = reduction.expand_state(area, part, frame, self.time_us, self._needs, memory, base)
+            withhold_groups(reduction.groups, area, state, is_withheld)
             for source, target in zip(get_tables(state), get_tables(view), strict=True):
                 put_records(target, slice(None), source)
             states[area] = replace(view, rejections=state.rejections, settings=state.settings)

@@ -19,6 +19,7 @@ from gridtwin.topology.agreement import GroupSet, Proposal, decide_expansion
 from gridtwin.topology.groups import SwitchGroups, has_topology
 from gridtwin.topology.injections import InjectionMemory
 from gridtwin.topology.layout import Need
+from gridtwin.topology.limits import withhold_groups
 from gridtwin.topology.reduction import Reduction
 from gridtwin.topology.regions import TIE_DTYPE
 
@@ -91,6 +92,8 @@ class TopologyEstimator:
         self._released: list[Iterator[None]] = []
         self._needs = np.zeros(len(groups.groups), np.uint8)
         """In the latest attempt."""
+        self._is_beyond_limit = np.zeros(len(groups.groups), np.bool_)
+        """The groups that MAX_EXPANDED_NODE_COUNT has excluded since they began to require an expansion."""
         self._suspect_since_us, self._undecided_since_us, self._retained_until_us = np.zeros(
             (3, len(groups.groups)), np.int64
         )
@@ -153,6 +156,7 @@ class TopologyEstimator:
         self._active.reduction.is_unsettled[:] = False
         for table in (
             self._needs,
+            self._is_beyond_limit,
             self._suspect_since_us,
             self._undecided_since_us,
             self._retained_until_us,
@@ -242,11 +246,13 @@ class TopologyEstimator:
     ) -> dict[int, State]:
         _, reduction, estimator = self._active
         states = await estimator.estimate(as_of_us, reduced, area_worker, worker_index, exchange, is_live)
+        is_withheld = self._is_beyond_limit & ~reduction.is_expanded
         for area, state in states.items():
             previous = self._states.get(area)
             states[area] = self._states[area] = reduction.expand_state(
                 area, state, frames.get(area), as_of_us, self._needs, self._memory, previous
             )
+            withhold_groups(self._groups, area, states[area], is_withheld)
             self._checkpoints.pop(area, None)
         outages = self._groups.outages
         ties = outages.find_regions(states, frames)
@@ -292,6 +298,8 @@ class TopologyEstimator:
         # Among equal needs, the expanded groups stay, so a worker at the limit does not keep changing its variant.
         priorities = 2 * np.maximum(self._needs[rows], Need.UNDECIDED) * is_needed + is_expanded
         selected = self._groups.limit_expansion(rows[is_requested], priorities[is_requested], MAX_EXPANDED_NODE_COUNT)
+        self._is_beyond_limit[np.setdiff1d(rows[is_requested], selected, assume_unique=True)] = True
+        self._is_beyond_limit[rows] &= self._needs[rows] == Need.REQUIRED
         return frozenset(selected.tolist())
 
     def _find_due_groups(self, as_of_us: int) -> BoolArray:
