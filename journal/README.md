@@ -32,6 +32,7 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [packed-batches](packed-batches.md) | From 10 to 4.5 bytes per reading |
 | [compaction](compaction.md) | Invertible Parquet files; off by default since 0.3.0 |
 | [disk-budget](disk-budget.md) | One budget for a disk's background work |
+| [stalled-disks](stalled-disks.md) | Serving frames from memory while a disk stalls, telling gateways, and pacing the third copy |
 | [life-cycle](life-cycle.md) | Archive, retention and backups |
 | [soak](soak.md) | An hour at full grid size, and what its rehearsals found |
 | [incarnations](incarnations.md) | Keeping a restored cluster apart from the earlier one |
@@ -114,6 +115,7 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [past-states](past-states.md) | Revising a published version |
 | [what-if](what-if.md) | Base case, unknown inputs and solver |
 | [what-if-speed](what-if-speed.md) | Hints for variants, a regional solver that lost, and why long cascades miss 3 s |
+| [what-if-bursts](what-if-bursts.md) | Why 90 what-ifs at once multiplied themselves and delayed versions |
 | [contingencies](contingencies.md) | N-1: eight outages on one factor, its accuracy, and runs without a leader |
 | [switching-orders](switching-orders.md) | Judging disconnectors and unknown positions step by step |
 | [unit-statuses](unit-statuses.md) | One status for each generator in a what-if |
@@ -147,6 +149,7 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [topology-processor](topology-processor.md) | Node-breaker substations ahead of the estimator; RAW, CGMES and XIIDM; `model check` |
 | [switch-statuses](switch-statuses.md) | Wrong switch statuses that no meter contradicts, and crew reports that last until withdrawn |
 | [substation-cost](substation-cost.md) | The cost of node-breaker models in versions, what-ifs, past states, alarms and imports |
+| [node-breaker-memory](node-breaker-memory.md) | What the memory of node-breaker grids consists of, and its limits in workers, past states and what-ifs |
 | [study-cases](study-cases.md) | Exports for planning tools |
 
 ## Speed
@@ -162,6 +165,8 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [figures-of-0.4.0](figures-of-0.4.0.md) | The storm as published with 0.4.0, against 0.3.0 |
 | [roofline](roofline.md) | What each stage needs, and what it takes |
 | [where-the-time-goes](where-the-time-goes.md) | The storm by phase and by cause of delay, beside the limit, after each large change |
+| [last-flush](last-flush.md) | What a step's frames wait for, and acknowledgements in a thread |
+| [log-kernels](log-kernels.md) | The log nodes' kernels wait for memory; faster kernels that gained nothing measurable in the storm |
 | [attempt-latency](attempt-latency.md) | Shortening an attempt |
 | [column-tables](column-tables.md) | Vectorized passes, tie briefs, huge pages and fewer wakes; designs for fewer hops that were not built |
 | [tiled-fronts](tiled-fronts.md) | The merge tree in register tiles, ends by column, a start from flow readings; why prefetching gains little |
@@ -169,8 +174,10 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [searches-at-full-size](searches-at-full-size.md) | Searches at 38,000 buses; continued in idle-searches |
 | [idle-searches](idle-searches.md) | Searching only while a worker waits |
 | [search-cost](search-cost.md) | Cheaper searches, and what happens when they fall behind; continued in search-throughput |
-| [search-throughput](search-throughput.md) | Faster and fewer searches, and withholding less while they are late |
+| [search-throughput](search-throughput.md) | Faster and fewer searches, and withholding less while they are late; continued in search-capacity |
+| [search-capacity](search-capacity.md) | Searches that are 13% cheaper, and a longer pause for them |
 | [separate-machines](separate-machines.md) | From 12 to 1,000 machines |
+| [nine-machines](nine-machines.md) | What a version waits for on nine machines; the placement of writers, slow hosts and takeovers |
 
 ## Simulator and checks
 

@@ -37,7 +37,7 @@ Wrong guesses: reference cycles keep an old reduced system (the collector found 
 - A worker requests at most 12,000 expanded nodes for its own areas. A limit in the common decision would make workers of 0.5.0 and 0.6.0 disagree. Among equal needs the expanded groups stay, or a worker at the limit would rebuild for ever.
 - With only those changes, the case of X504 still reached 2,105 MiB (2.32 GiB before), with about 4,000 expanded nodes for each worker. An area kept eight matrix structures, which take 0.8 MiB each with expansions instead of 0.3.
   It now keeps 2 MiB of them, and at least two. In a replay of one worker's share of that case, the structures fell from 337 to 88 MiB, and the process's growth from 910 to 490.
-- A worker also frees its neighbours' prepared areas before it builds a variant, and trims the heap after one that compacts over 300 groups. **These and the limit on structures have not run on a cluster.**
+- A worker also frees its neighbours' prepared areas before it builds a variant, and trims the heap after one that compacts over 300 groups. With these and the limit on structures, [one run of that case](bugs/X504-S13-workers-keep-tables.md) stayed under 2 GiB.
 - The heap is trimmed once a variant has lasted 20 s. Trimming after each rebuild was not built: all workers rebuild together, so the peak would stay, and each rebuild would fault its pages in again.
 
 ## History nodes
@@ -83,7 +83,7 @@ In `field_storm.toml`, slow scans make each state read five frames instead of tw
 
 The N-1 child needs 570 MiB for a version with few unknown switches, and took 1,000 in the overloaded storm. A job adds 80 to 200. No plan from the element counts fits both, short of always ending the child.
 The node now samples both processes every 50 ms while a job runs. Over 1,800 MiB it trims its heap, and if that does not suffice it ends the child until 2 s after the last job. It also trims 2 s after its last job.
-With 30 what-ifs at once after an outage, the largest sample was 1,818 MiB, and the child was ended several times. The case with 90 was not run again.
+With 30 what-ifs at once after an outage, the largest sample was 1,818 MiB, and the child was ended several times. One run with 90 peaked at 1,798 MiB.
 
 ## The live path
 

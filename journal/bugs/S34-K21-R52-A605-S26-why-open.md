@@ -6,7 +6,7 @@ No code was written for these. The first two have no fix.
 backup has it, but backups are optional, so its spool would have no bound; overrides and alarm commands have no such holder at all. The only other way is to acknowledge nothing on one machine.
 
 **K21.** A device discards an event when it is acknowledged. If no disk has the event then, a power loss at that instant leaves no copy. `sync_events = false` means exactly that the acknowledgement
-does not wait for a disk, and waiting for the cluster instead waits for two. So the setting cannot be made safe, only removed. It is off by default, and stays for links whose disk is too slow for
+does not wait for a disk, and waiting for the cluster instead waits for two. So the setting cannot be made safe, only removed. Events are synced by default. The setting stays for links whose disk is too slow for
 their events, where the device's overflow would lose more.
 
 **R52.** The earlier log nodes [cannot tell the restore from a partition](Y206-Y207-K25-R52-not-fixed.md), so they must go on acknowledging. That does not make a fix impossible: a node that has not heard

@@ -8,4 +8,7 @@
 
 **Cost.** Beyond the limit, groups stay compact and partly unknown. [The figures](../node-breaker-memory.md#workers).
 
+**Rerun.** In one run at a455a6c8 on a quiet machine, no node exceeded 2 GiB. But two versions violated P11: one bus's active power balance was off by 0.0025 pu, with about 3,690 expanded groups and a worker's crash.
+That has not been traced, and is open as X750.
+
 **Tests.** tests/topology/test_memory.py, and `test_workers_discard_the_areas_that_they_no_longer_have` in tests/versions/test_protocol_simulation.py.

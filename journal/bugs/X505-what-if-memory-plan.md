@@ -8,4 +8,6 @@
 
 **Cost.** The N-1 result ages during such a burst. Lower planned sizes would have ended the child for every job. [The figures](../node-breaker-memory.md#what-if-nodes).
 
+**Rerun.** In one run of that case at a455a6c8 on a quiet machine, the largest what-if node had 1,798 MiB.
+
 **Test.** `test_child_that_fits_the_plan_ends_once_the_measured_memory_exceeds_the_budget` in tests/whatif/test_memory.py.

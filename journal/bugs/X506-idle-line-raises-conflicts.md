@@ -10,6 +10,8 @@ makes no conflict by itself. Its statuses stay unknown, because an opening still
 
 **Cost.** A stuck breaker that trips within 0.34 s of another event in its area, on a line whose angles decide nothing, is unknown without an alarm.
 
+**Rerun.** One run of the full-size case at a455a6c8 on a quiet machine had no such alarm.
+
 **Test.** `tests/estimation/test_idle_lines.py`.
 
 **Open.** An event in a neighbouring area, or at a load without a meter, is not seen.
