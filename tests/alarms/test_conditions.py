@@ -206,6 +206,17 @@ def test_bus_that_is_reported_dead_has_a_loss_of_supply_until_it_is_energized(gr
     assert [(item.key, bool(item.ended_at)) for item in grid.advance(6)] == [(alarm.key, True)]
 
 
+@pytest.mark.parametrize("is_injection_known", [False, True])
+def test_idle_nodes_that_are_reported_dead_are_no_unknown_region(grid, is_injection_known):
+    """A gateway's exact zeros withhold the injections too."""
+    buses = dataclasses.replace(grid.system.grid.buses, is_zero_injection=np.ones(len(grid.state.buses), np.bool_))
+    grid = Grid(dataclasses.replace(grid.system, grid=dataclasses.replace(grid.system.grid, buses=buses)))
+    grid.state.buses["value"][:, 2:] = 0
+    grid.state.buses["label"][:, : 2 if is_injection_known else 4] = Label.UNKNOWN
+    grid.state.energized[:] = 0, Label.UNKNOWN, Reason.REPORTED_DEAD, 0, 0
+    assert {item.kind for item in grid.advance(8)} == (set() if is_injection_known else {"unknown_region"})
+
+
 def test_loss_of_supply_outlasts_a_model_without_the_load(grid):
     bus = np.flatnonzero(~grid.system.grid.buses.is_zero_injection)[0]
     grid.state.energized["value"][bus] = 0

@@ -16,7 +16,7 @@ from gridtwin.contingency.outcome_report import MAX_NAMED_COUNT
 from gridtwin.contingency.relevance import find_assumed_outputs, find_neighbours
 from gridtwin.contingency.security.analysis import SecurityAnalysis, list_outages
 from gridtwin.contingency.setpoints import restore_limited_setpoints
-from gridtwin.contingency.study import hash_state
+from gridtwin.contingency.study import find_idle_buses, hash_state
 from gridtwin.contingency.violations import list_existing_violations, list_simulated_violations
 from gridtwin.contingency.voltage_response import LoadComposition, PassiveCompensators, has_voltage_response
 from gridtwin.errors import InvalidInputError
@@ -86,7 +86,8 @@ def prepare_version(
     case.tolerance_scale = FINE_TOLERANCE_SCALE
     is_injection_assumed = assumed.is_injection_assumed & base.solution.is_energized
     is_departing = find_departing_buses(base, state)
-    is_assumed = is_injection_assumed | is_departing | (state.energized["label"] == Label.UNKNOWN)
+    is_idle = find_idle_buses(state, base, assumed)
+    is_assumed = is_injection_assumed | is_departing | ((state.energized["label"] == Label.UNKNOWN) & ~is_idle)
     is_assumed[case.network.ends[:, assumed.is_end_assumed.any(axis=0)]] = True
     settings, unknown_units = assumed.settings, np.flatnonzero(~assumed.units.is_known)
     is_assumed[find_element_buses(case.grid, SETTING_ELEMENT_TYPES[settings["kind"]], settings["element_index"])] = True
@@ -111,7 +112,7 @@ def prepare_version(
     }
     summary.assumptions = [f"{count} {text}." for text, count in counts.items() if count]
     is_dead = (state.energized["label"] != Label.UNKNOWN) & (state.energized["value"] == 0)
-    _warn_of_unchecked_buses(summary, base, is_dead, is_voltage_unknown, is_departing)
+    _warn_of_unchecked_buses(summary, base, is_dead | is_idle, is_voltage_unknown, is_departing)
     return PreparedAnalysis(analysis, numbers, summary)
 
 

@@ -24,7 +24,7 @@ from gridtwin.contingency.violations import is_worse, list_simulated_violations
 from gridtwin.model.grid import BranchKind, SwitchKind, get_emergency_ratings
 from gridtwin.model.power_flow import compute_branch_admittance
 from gridtwin.model.settings import SETTING_ELEMENT_TYPES, complete_settings, fill_reported_values
-from gridtwin.model.state import State
+from gridtwin.model.state import Reason, State
 from gridtwin.model.system import System
 from gridtwin.model.tables import find_rows, select_rows
 from gridtwin.model.times import format_time
@@ -68,6 +68,10 @@ class _OrderChecker:
         self._is_departing = find_departing_buses(base, merged.state)
         self._unit_buses = find_rows(system.grid.buses.id, base.case.grid.buses.id[base.case.generators.bus_index])[0]
         self._earths = find_earths(system, merged, base)
+        self._is_reported_dead = (
+            merged.state.energized["reason"] == Reason.REPORTED_DEAD
+        ) & ~base.solution.is_energized
+        self._is_reported_dead[self._earths[1]] = False
         self._connections = UncertainConnections(system, state, self._list_sources())
 
     def _list_sources(self) -> Sources:
@@ -99,7 +103,7 @@ class _OrderChecker:
             outcome.steps[0].curtailed_mw - self._curtailed_mw,
             outcome.steps[0].curtailed_mw,
         )
-        is_neighbour_joined = self._find_neighbour_islands(outcome.solution)
+        is_neighbour_joined = _select_islands(outcome.solution, case.grid.buses.is_boundary)
         infeed_mw = -case.load_mva.real[is_lost & (case.load_mva.real < -self._resolution_mva)].sum()
         check = StepCheck(
             lost_load_mw=outcome.lost_mw,
@@ -111,7 +115,7 @@ class _OrderChecker:
         )
         if operation.is_switching:
             self._judge_switching(check, operation, effect, was_closed, previous_mva, previous.voltage_pu)
-        self._judge_earths(check, is_restored, is_neighbour_joined & ~self._find_neighbour_islands(previous))
+        self._judge_earths(check, previous)
         self._judge_supply(check, operation, outcome)
         self._judge_limits(check, outcome)
         is_operated = np.arange(len(lost_mw)) == (operation.row if operation.step.type.endswith("_generator") else -1)
@@ -144,17 +148,21 @@ class _OrderChecker:
         case.generators.is_in_service[is_lost[case.generators.bus_index]] = False
         return check
 
-    def _find_neighbour_islands(self, solution: Solution) -> BoolArray:
-        """Return the buses that are connected to a neighbouring grid."""
-        return np.isin(solution.island_index, solution.island_index[self._case.grid.buses.is_boundary])
+    def _judge_earths(self, check: StepCheck, previous: Solution) -> None:
+        (earth_ids, rows), solution = self._earths, self._solution
 
-    def _judge_earths(self, check: StepCheck, is_restored: BoolArray, is_joined_to_neighbour: BoolArray) -> None:
-        earth_ids, rows = self._earths
-        if ids := earth_ids[is_restored[rows]].tolist():
+        def list_joined_earths(is_bus: BoolArray) -> list[int]:
+            is_joined = _select_islands(solution, is_bus) & ~_select_islands(previous, is_bus)
+            return list(earth_ids[is_joined[rows]].tolist())
+
+        if ids := earth_ids[(solution.is_energized & ~previous.is_energized)[rows]].tolist():
             message = f"It makes a short circuit: it connects a source to earth at bus {ids[0]}."
             check.add_problem("makes_current", True, message)
-        elif ids := earth_ids[is_joined_to_neighbour[rows]].tolist():
+        elif ids := list_joined_earths(self._case.grid.buses.is_boundary):
             message = f"It connects earth at bus {ids[0]} to a neighbouring grid, which must have isolated its end."
+            check.add_problem("may_carry_current", False, message)
+        elif ids := list_joined_earths(self._is_reported_dead):
+            message = f"It connects earth at bus {ids[0]} to buses that are only reported dead, and may be energized."
             check.add_problem("may_carry_current", False, message)
 
     def _judge_switching(
@@ -307,6 +315,11 @@ class _OrderChecker:
             check.add_problem("assumed_input", False, " ".join(messages))
 
 
+def _select_islands(solution: Solution, is_bus: BoolArray) -> BoolArray:
+    """Return the buses that are connected to one with `is_bus`."""
+    return np.isin(solution.island_index, solution.island_index[is_bus])
+
+
 def _index_values(violations: list[LimitViolation]) -> dict[tuple[str, int], float]:
     return {(item.kind, item.element_id): item.value for item in violations}
 
@@ -349,7 +362,7 @@ def check_order(
     case, assumed = build_case(merged.system, merged.state, "ac", nodes=merged.nodes)
     base, is_target = solve_base_case(case, get_published_flows(merged.state)), np.zeros(len(case.load_mva), np.bool_)
     is_target[merged.nodes.bus_index[[bus for operation in operations for bus in operation.bus_indices]]] = True
-    result.cannot_answer = find_obstacle(merged.state, base, is_target)
+    result.cannot_answer = find_obstacle(merged.state, base, assumed, is_target)
     if result.cannot_answer is not None:
         return result
     restore_limited_setpoints(base, merged.state, assumed.model_setpoint_pu)
