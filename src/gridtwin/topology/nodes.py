@@ -134,6 +134,22 @@ def withhold_unmeasured_outages(group: Group, scratch: Scratch, state: StateTabl
 
 
 @compile_inline
+def label_doubted_outage(group: Group, section: int, state: StateTables) -> None:
+    """Label as reported dead the hub and the injections of a dead `section` that contradicted statuses withhold.
+
+    A breaker at the dead end of a tripped line stays doubted, which must not suppress the `loss_of_supply` alarms.
+    """
+    has_doubt = False
+    for switch in group.switches:
+        has_doubt |= state.breakers[switch.breaker].reason == CONTRADICTED
+    for index in range(-1, len(group.terminals) if has_doubt else -1):
+        node = group.nodes[group.sections[section].hub if index < 0 else group.terminals[index].node]
+        is_selected = index < 0 or (group.terminals[index].kind != BRANCH_END and node.section == section)
+        if is_selected and state.energized[node.bus].reason == TOPOLOGY_UNKNOWN:
+            withhold_voltage(state, node.bus, REPORTED_DEAD)
+
+
+@compile_inline
 def _is_opening_measured(reduced: StateTables, breaker: Any) -> bool:
     """Return whether a meter would show the charging of the branch if only `breaker` were closed."""
     return bool(reduced.breakers[breaker].label and reduced.breakers[breaker].flags & CRITICAL == 0)

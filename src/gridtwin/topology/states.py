@@ -9,6 +9,7 @@ from gridtwin.model.state import Reason
 from gridtwin.topology.cells import (
     BREAKER_OPEN,
     CONTRADICTED,
+    DE_ENERGIZED,
     DETERMINED,
     OBSERVED,
     REPORTED_DEAD,
@@ -39,6 +40,7 @@ from gridtwin.topology.layout import (
 from gridtwin.topology.nodes import (
     has_unexplained_readings,
     invalidate_joinable_sections,
+    label_doubted_outage,
     mark_borders,
     validate_sections,
     withhold_reported_outages,
@@ -178,3 +180,7 @@ def expand_state(
         else:
             need = _expand_group(group, scratch, readings, reduced, state, records)
         needs[index] = max(needs[index], need)
+        for number, section in enumerate(group.sections):
+            bus = tables.bus_rows[group.nodes[section.hub].bus] if row.is_expanded else section.bus
+            if reduced.energized[bus].reason in (DE_ENERGIZED, REPORTED_DEAD):
+                label_doubted_outage(group, number, state)
