@@ -39,6 +39,9 @@ Without the ratio, two failed voltage transformers could show a small live islan
 
 **Test.** `tests/estimation/test_blackouts.py`.
 
-**Open (X701).** The new test showed an older error. After a closing that no status reports, the first scanned voltage ends the outage for one version.
-Then the older scan of an adjacent bus refutes the branch between them, and that side is de-energized until its own scans. It used to be both sides.
+**X701 (fixed within an area).** The new test showed an older error. After a closing that no status reports, the first scanned voltage ended the outage for one version.
+Then the older scan of an adjacent bus refuted the branch between them, and that side was de-energized until its own scans.
 Treating the voltage like a reported closing would remove the old zeros, but one spike would then show a dead island as live.
+Instead, the age of the restoration now passes across each opening that no status reports, so the older zeros behind it are disputed. Of 18 first scanned buses in the test's chain, 16 then had no false outage.
+The two others border another area: one had it for one version, and the other until the next scans. That stays open, because the ties' reports do not reach `resolve_islands`.
+The cost: after any restoration on its live side, an island behind an unreported opening is unknown until its voltages are read again. Two smaller chains on a cluster did not show X701, even before the fix.

@@ -95,14 +95,14 @@ def test_the_doubt_follows_buses_without_a_reading_across_a_border():
     assert dead_ids >= DEAD_IDS - set(range(border_id - 4, border_id + 6))
 
 
-def restore_unreported(area_count):
-    """Return a timeline in which only bus 30 has been scanned since a closing that no status reports."""
+def restore_unreported(area_count, scanned_bus_id=30):
+    """Return a timeline in which only `scanned_bus_id` has been scanned since a closing that no status reports."""
     timeline = create_timeline(area_count, unmeasured_ids=range(10, BUS_COUNT, 3), scan_period_s=10)
     timeline.switch_branch(TRIPPED_ID, False)
     assert list_dead_ids(timeline, timeline.scan_sensors()) >= set(range(20, BUS_COUNT + 1))
     timeline.freeze_sensors(*timeline.sensor_ids[timeline.system.sensors.kind == SensorKind.BREAKER])
     timeline.switch_branch(TRIPPED_ID, True)
-    timeline.scan_gateway(30)
+    timeline.scan_gateway(scanned_bus_id)
     timeline.advance(1)
     return timeline
 
@@ -110,9 +110,8 @@ def restore_unreported(area_count):
 @pytest.mark.parametrize("area_count", [1, 4])
 def test_scans_from_before_a_voltage_returned_do_not_outvote_it(area_count):
     timeline = restore_unreported(area_count)
-    assert not list_dead_ids(timeline, timeline.samples[-15].state)
     for sample in timeline.samples[-15:]:
-        assert list_dead_ids(timeline, sample.state).isdisjoint(range(30, BUS_COUNT + 1)), sample.time_s
+        assert not list_dead_ids(timeline, sample.state), sample.time_s
 
 
 def test_exact_zeros_of_nearly_all_gateways_do_not_outvote_the_others():

@@ -25,7 +25,7 @@ from gridtwin.estimation.network.layout import (
     UNDETERMINED,
     Tables,
 )
-from gridtwin.estimation.network.outages import is_exact_zero
+from gridtwin.estimation.network.outages import is_exact_zero, is_reported_open
 from gridtwin.estimation.network.physics import compute_voltage_ratio, wrap_angle
 from gridtwin.estimation.parameters import MAX_CONFIRMATION_DELAY_US
 from gridtwin.model.frame import NO_AGE_US
@@ -86,6 +86,22 @@ def _get_restoration_age(tables: Tables, index: int) -> int:
         return NO_AGE_US
     age_us = widen_integer(fact.time_us - fact.step_time_us + row.age_us)
     return age_us if age_us <= RESTORATION_MEMORY_US else NO_AGE_US
+
+
+@compile_helper
+def _extend_restorations(tables: Tables, components: RecordArray) -> None:
+    """Pass each `restoration_age_us` to the dead components that no reported opening separates from it.
+
+    A search may have inferred the opening between them from dead voltages that precede the restoration.
+    """
+    for index in range(len(tables.ends)):
+        end = tables.ends[index]
+        if tables.branches[index // 2].is_tie:
+            continue
+        near, far = components[tables.buses[end.bus].component], components[tables.buses[end.far_bus].component]
+        is_earlier = far.restoration_age_us < near.restoration_age_us
+        if is_earlier and near.live_count == 0 and far.live_count > 0 and not is_reported_open(tables, index):
+            near.restoration_age_us = far.restoration_age_us
 
 
 @compile_allocating
@@ -152,6 +168,7 @@ def summarize_components(tables: Tables, components: RecordArray) -> int:
     for index in range(tables.own_count):
         component = components[buses[index].component]
         buses[index].is_solved = component.has_readings and component.dead_count <= component.live_count
+    _extend_restorations(tables, components)
     return count
 
 
