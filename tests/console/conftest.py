@@ -70,6 +70,8 @@ def open_page(browser, supervisor):
 
     yield open_page
     for context in contexts:
+        for page in context.pages:  # A route handler that is still fetching would raise its error in the next test.
+            page.unroute_all(behavior="ignoreErrors")
         context.close()
     assert errors == []
     assert [url for url in requested_urls if not url.startswith(api_urls)] == []

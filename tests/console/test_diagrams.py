@@ -147,10 +147,24 @@ def test_a_what_if_opens_the_breakers_of_a_tripped_line_and_counts_busbars(page,
     expect(get_section(page, "Simulated outcome")).to_contain_text(re.compile(rf"Buses lost{busbar_count}\D"))
 
 
+def find_transformer_outage(system):
+    """Return a transformer, and the breakers of its substation's lines. Its own would leave it only reported dead."""
+    grid = system.grid
+    substations = grid.buses.substation_index[get_end_buses(grid)]
+    has_generator = np.isin(substations[:, 0], grid.buses.substation_index[grid.generators.bus_index])
+    is_line = substations[:, 0] != substations[:, 1]
+    lines = {
+        row: np.flatnonzero(is_line & (substations == substations[row, 0]).any(axis=1))
+        for row in np.flatnonzero((grid.branches.kind == BranchKind.TRANSFORMER) & ~has_generator & ~is_line)
+    }
+    transformer = min(lines, key=lambda row: len(lines[row]))
+    return transformer, [breaker for line in lines[transformer] for breaker in list_line_breakers(system, line)]
+
+
 def test_a_dead_transformer_is_hollow_and_a_disconnector_is_no_breaker(page, field, system):
     """U510"""
-    grid, transformer = system.grid, find_branch_with_single_breakers(system, BranchKind.TRANSFORMER)
-    field.open_branches(list_line_breakers(system, transformer))
+    grid, (transformer, breakers) = system.grid, find_transformer_outage(system)
+    field.open_branches(breakers)
     inspector = select_element(page, f"Transformer {grid.branches.id[transformer]}")
     click_button(inspector, "One-line diagram")
     expect(get_section(page, "One-line diagram").locator(".target.selected .conductor.hollow")).to_have_count(1)
