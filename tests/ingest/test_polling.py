@@ -2,6 +2,9 @@
 
 import asyncio
 import contextlib
+import fcntl
+import io
+import os
 import select
 import socket
 from unittest.mock import Mock
@@ -13,8 +16,9 @@ from gridtwin.ingest import background_writes
 from gridtwin.ingest.admission import MIN_LARGE_BATCH_BYTES
 from gridtwin.ingest.background_writes import BackgroundWriter
 from gridtwin.ingest.groups import MAX_SERIES_BATCH_COUNT, GroupCollector
-from gridtwin.ingest.polling import PolledTransport, write_pieces
+from gridtwin.ingest.polling import PolledTransport, SocketPoller, write_pieces
 from gridtwin.protocol.batch import Batch, encode_batch
+from gridtwin.runtime.config import Address
 
 
 def read_available(connection):
@@ -109,6 +113,37 @@ async def test_an_incomplete_series_is_completed_without_another_write(monkeypat
     with contextlib.closing(BackgroundWriter()) as writer:
         writer.write_series(np.array([2**31 - 1], np.int32), 1, b"x", remainder.set_result)
         assert await remainder == 0
+
+
+async def test_a_series_reads_no_descriptor_that_was_closed_while_it_was_assembled(monkeypatch, tmp_path):
+    """Aborting `second` completes the thread's writes, which closes `first`. Another thread then opens a file."""
+    monkeypatch.setattr(background_writes, "MIN_BACKGROUND_COUNT", 1)
+    (tmp_path / "segment").write_bytes(b"stored entries")
+    with contextlib.ExitStack() as stack:
+        writer = stack.enter_context(contextlib.closing(BackgroundWriter()))
+        handle_series = Mock(return_value=[0])
+        poller = SocketPoller(Address("127.0.0.1", 0), Mock(), handle_series, False, writer)
+        stack.callback(poller.close)
+        file = stack.enter_context(io.FileIO(tmp_path / "segment"))
+        for _ in range(2):
+            local, remote = socket.socketpair()
+            remote.close()
+            poller._transports[local.fileno()] = PolledTransport(poller, local, asyncio.Protocol())
+            poller.selector.register(local, select.POLLIN)
+        first, second = poller._transports.values()
+        ready = [(first.descriptor, select.POLLIN), (second.descriptor, select.POLLHUP)]
+
+        def remove_and_reuse(connection, remove_socket=poller.remove_socket):
+            descriptor = connection.fileno()
+            remove_socket(connection)
+            stack.callback(os.close, fcntl.fcntl(file, fcntl.F_DUPFD, descriptor))
+
+        monkeypatch.setattr(poller, "remove_socket", remove_and_reuse)
+        second.pause_reading()
+        write_pieces([first, second], b"ab", writer)
+        assert list(poller._read_series(ready)) == []
+        assert first.is_closing()
+        assert file.tell() == 0
 
 
 def test_only_a_batch_between_the_rounds_requests_one():
