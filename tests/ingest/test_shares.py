@@ -86,7 +86,16 @@ async def test_idle_connections_without_a_credential_are_bounded_and_displace_no
             assert await connection.receive() == 1
 
 
-async def test_a_burst_of_small_batches_is_spread_over_group_commits_and_each_is_answered(shard):
+@pytest.mark.parametrize("round_delay_s", [0, 0.25])
+async def test_a_burst_of_small_batches_is_spread_over_group_commits_and_each_is_answered(
+    shard, round_delay_s, monkeypatch
+):
+    async def read_with_delay(poller, scheduled_s, read_sockets=polling.SocketPoller.read_sockets):
+        await read_sockets(poller, scheduled_s)
+        await asyncio.sleep(round_delay_s)
+
+    if round_delay_s:
+        monkeypatch.setattr(polling.SocketPoller, "read_sockets", read_with_delay)
     connection = await shard.connect()
     connection.writer.write(b"".join(create_message(batch_id) for batch_id in range(1000)))
     assert [await connection.receive() for _ in range(1000)] == list(range(1000))

@@ -62,6 +62,9 @@ class GroupCollector:
     def has_batches(self) -> bool:
         return bool(self._size)
 
+    def has_batches_of(self, connection: GatewayConnection) -> bool:
+        return connection in self._connections
+
     def add_series(self, connections: list[GatewayConnection], data: ByteArray, offsets: IndexArray) -> list[int]:
         """Take the usual input, without any work in Python for it, and return the indexes of the rest."""
         handler = self.batch_handler
