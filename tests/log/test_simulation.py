@@ -28,7 +28,7 @@ def test_random_schedules_keep_every_invariant_and_converge(first_seed):
 def test_reconfigurations_keep_two_domains_and_the_ability_to_commit():
     event_counts = sum((reconfiguration.run_schedule(seed).event_counts for seed in range(60)), Counter())
     for event in ("epoch", "drain_attempt", "move_back", "failed_join", *reconfiguration.FAULTS):
-        assert event_counts[event] > 10
+        assert event_counts[event] > 15
 
 
 class CommitsInOneDomain(ReplicationCore):
