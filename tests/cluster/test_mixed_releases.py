@@ -50,3 +50,43 @@ async def test_a_worker_does_not_start_while_a_node_of_an_earlier_release_decode
         monkeypatch.setattr(upgrade_order, "get_release", lambda: "0.0.1")
         await task
         assert not providers
+
+
+def create_context(releases, on_request):
+    """`releases` has one node for each role, whose name and address are the role."""
+
+    def get_client(address):
+        async def call(*_):
+            on_request(address)
+            return SimpleNamespace(release=releases[address])
+
+        return SimpleNamespace(call=call)
+
+    providers = {}
+    return SimpleNamespace(
+        config=SimpleNamespace(get_nodes=lambda role: [SimpleNamespace(name=role, rpc_address=role)]),
+        peers=SimpleNamespace(get=get_client),
+        add_status=providers.__setitem__,
+        status_providers=providers,
+    )
+
+
+@pytest.mark.parametrize(
+    ("outdated_roles", "expected_count"), [(("sequencer", "worker"), 3), (("api", "worker"), 3), ((), 0)]
+)
+async def test_a_worker_does_not_start_beside_workers_of_an_earlier_release(
+    monkeypatch, outdated_roles, expected_count
+):
+    """C771. Each node is upgraded before it answers its third request."""
+    roles = (*upgrade_order.DECODING_ROLES, "sequencer", "worker")
+    releases, requests = {role: "0.0.1" if role in outdated_roles else status.get_release() for role in roles}, []
+
+    def record_request(role):
+        requests.append(role)
+        if requests.count(role) == 3:
+            releases[role] = status.get_release()
+
+    monkeypatch.setattr(upgrade_order, "POLL_INTERVAL_S", 0.0)
+    await upgrade_order.wait_for_upgrade(context := create_context(releases, record_request))
+    assert requests.count("worker") == expected_count
+    assert not context.status_providers
