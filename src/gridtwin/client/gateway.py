@@ -404,6 +404,8 @@ class GatewayClient:
         delivery = self._delivery
         try:
             self._stop_reporting()
+            for centre_delivery in self._deliveries.values():
+                centre_delivery.replay.end_start_delay()
             deadline_s = time.monotonic() + timeout_s
             while delivery.expects_acknowledgement and time.monotonic() < deadline_s:
                 await asyncio.sleep(TICK_INTERVAL_S)

@@ -23,7 +23,8 @@ MAX_REPLAY_START_DELAY_S = 1.0
 """Replay connections open at a random time within this delay, after the live connections of a reconnection storm."""
 START_DELAY_PER_READING_S = 2e-4
 MAX_BACKLOG_START_DELAY_S = 5.0
-"""A large backlog lengthens that delay. It takes minutes anyway, and all gateways may have had its outage."""
+"""A large backlog lengthens that delay. It takes minutes anyway, and all gateways may have had its outage.
+The delay never exceeds the client's age, or a program that runs for seconds would replay nothing."""
 REPLAY_IDLE_TIMEOUT_S = 10.0
 
 
@@ -49,6 +50,7 @@ class ReplayChannel(Channel):
         self.source: BacklogSource | None = None
         self._queued_reading_count = 0
         self._request_time_s: float | None = None
+        self._created_at_s = time.monotonic()
         self._open_time_s: float | None = None
         self._active_time_s = 0.0
         self._credit = 0
@@ -120,10 +122,15 @@ class ReplayChannel(Channel):
             self._request_time_s = now_s
             self.write_message(wire.encode_control(wire.Backlog(remaining_count)))
 
+    def end_start_delay(self) -> None:
+        """Open the link within MAX_REPLAY_START_DELAY_S, whatever the size of the backlog."""
+        self._open_time_s = 0.0
+        self.request_tick()
+
     def _open_link(self, remaining_count: int, now_s: float) -> None:
         if self._open_time_s is None:
             max_delay_s = min(START_DELAY_PER_READING_S * remaining_count, MAX_BACKLOG_START_DELAY_S)
-            self._open_time_s = now_s + random.uniform(0.0, max_delay_s)
+            self._open_time_s = now_s + random.uniform(0.0, min(max_delay_s, now_s - self._created_at_s))
         if self._open_time_s <= now_s + MAX_REPLAY_START_DELAY_S:
             self._open_time_s = None
             self.link.open(random.uniform(0.0, MAX_REPLAY_START_DELAY_S))
