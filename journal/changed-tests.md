@@ -196,16 +196,20 @@ Each was read by a model-run reviewer who had not written it, unless the row say
 | archive/test_histories.py, A510 and A511 | They name the same snapshot, and the default must now refuse | As strict |
 | The expected failures of D652, D653, D654 and D607 | Ordinary tests in connectors/. D607 has four cases, and allows no value. The rest of D654 has a new expected failure. | As strict; D607 stricter |
 | connectors/test_iec104.py, `Rtu`; connectors/simulated_devices.py | Its frames acknowledge the first interrogation, and the former frames have their own case; queued answers outlast a connection | As strict; stricter |
-| The expected failures of E32, of E51's seed 950232, and of T3's seeds 13213 and 13801 | Ordinary tests with the same assertions. Why 950232 holds was not traced. | Not yet checked |
-| estimation/test_islands.py, the bus without readings; topology/test_offline.py and test_assumptions.py, the assumed opening; console/test_diagrams.py, the followed line | Required de-energized on unconfirmed statuses, which was T3; now exactly `reported_dead`. A new case with a meter stays de-energized. | Not yet checked |
-| log/simulation.py, log/incarnation_simulation.py | Live completeness is checked against delivered entries instead of visible ones. Added: each delivered entry is on two disks. | Not yet checked |
-| log/test_simulation.py, the reconfigurations | Seeds 0 to 59 instead of 0 to 39, with the same thresholds. New messages shifted the random stream, and the count of failed joins fell from 11 to 10, where it must exceed 10; over 200 seeds, from 148 to 140. | Not yet checked |
-| log/test_replication.py, the stalled disk; log/harness.py, compaction/test_lifecycle.py and test_stored_format.py | `queue_bytes` is set to the former limit; `wait_for_stored_cut` is what `wait_for_cut` was | Not yet checked |
-| ingest/test_polling.py | Two whole batches in one read now go to the kernel instead of Python, and four new inputs must not; the outputs' test runs with and without the thread | Not yet checked |
-| telemetry/test_prepared_frames.py, estimation/test_search_cost.py, archive/test_verified_copies.py | Spies and stubs follow the code, with the same assertions | Not yet checked |
-| topology/test_past_states.py, whatif/test_worker.py, versions/simulation.py | Decoding is always by area; stubs follow the code, and the traced estimator forgets a discarded area | Not yet checked |
-| history/test_cluster.py | Failed once on busy cores, when a node removed a directory under `Path.glob`. It uses `glob.glob` with the same pattern. | Not yet checked |
+| The expected failures of E32, of E51's seed 950232, and of T3's seeds 13213 and 13801 | Ordinary tests with the same assertions. Why 950232 holds was not traced. | As strict |
+| estimation/test_islands.py, the bus without readings; topology/test_offline.py and test_assumptions.py, the assumed opening; console/test_diagrams.py, the followed line | Required de-energized on unconfirmed statuses, which was T3; now exactly `reported_dead`. A new case with a meter stays de-energized. | As strict |
+| log/simulation.py, log/incarnation_simulation.py | Live completeness is checked against delivered entries instead of visible ones. Added: each delivered entry is on two disks. | As strict |
+| log/test_simulation.py, the reconfigurations | Seeds 0 to 59 instead of 0 to 39, with the same thresholds. New messages shifted the random stream, and the count of failed joins fell from 11 to 10, where it must exceed 10; over 200 seeds, from 148 to 140. | Laxer, with the same count from more seeds. It must now exceed 15, the former rate; the rarest event occurs 23 times. |
+| log/test_replication.py, the stalled disk; log/harness.py, compaction/test_lifecycle.py and test_stored_format.py | `queue_bytes` is set to the former limit; `wait_for_stored_cut` is what `wait_for_cut` was | As strict |
+| ingest/test_polling.py | Two whole batches in one read now go to the kernel instead of Python, and four new inputs must not; the outputs' test runs with and without the thread | As strict |
+| telemetry/test_prepared_frames.py, estimation/test_search_cost.py | Spies follow the code, with the same assertions | As strict |
+| archive/test_verified_copies.py, the audit file | Its stub has the node's role, with the same assertions | Not yet checked |
+| topology/test_past_states.py, whatif/test_worker.py, versions/simulation.py | Decoding is always by area; stubs follow the code, and the traced estimator forgets a discarded area | As strict; the simulation stricter |
+| history/test_cluster.py | Failed once on busy cores, when a node removed a directory under `Path.glob`. It uses `glob.glob` with the same pattern. | As strict |
 | verification/test_resources.py | `server_cores` includes compaction (K84): exactly 2.0 instead of 1.75 | Not yet checked |
+| console/test_diagrams.py, the hollow transformer | [Disconnects the substation](bugs/console-diagram-tests-after-reported-dead.md) instead of the transformer, which would be only `reported_dead`, with the same assertions | Not yet checked |
+| estimation/test_blackouts.py, the older scans; the expected failure of X701 | Allows no dead bus at all; the expected failure now has the case at a tie | Not yet checked |
+| ingest/test_shares.py, the burst | Failed once on busy cores ([C762](bugs/C762-burst-in-one-group-commit.md)). The case is unchanged, and a second one delays every round. | Not yet checked |
 
 | Reproduction script | Why it no longer holds as written | Replacement |
 |---|---|---|

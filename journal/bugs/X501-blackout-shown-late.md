@@ -22,7 +22,7 @@
   Exact zeros still need one search first; until then they are `reported_dead`, which raises the alarm.
 - The trace of an ended flow visits each bus once.
 
-The components' record uses five bytes that were padding, so workers of 0.5.0 can take part. They keep the old rule for their own areas, and neither solves such an island.
+The components' record gained five bytes. They were taken for padding, but the record grew, so workers of 0.5.0 [cannot take part](C771-workers-of-two-releases.md).
 
 | Replay at full size, seed 5104, first 6 s | Before | After |
 |---|---|---|
