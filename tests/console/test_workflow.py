@@ -44,6 +44,11 @@ def test_alarm_is_shared_outlasts_an_outage_and_leaves_a_trace(page, field, syst
     expect(viewer_page.get_by_role("button", name=re.compile(r"^(Ack|Shelve…)"))).to_have_count(0)
 
     gateway_count = len(system.sensors.gateway_id)
+    # Area 0 joins all others. If two that are not adjacent were silent a version before it, they would be two groups.
+    field.offline_gateways = frozenset({0})
+    open_tab(page, "Telemetry")
+    expect(get_section(page, "Silent gateways").get_by_role("button", name="s silent")).to_have_count(1)
+    open_tab(page, "Alarms")
     field.offline_gateways = frozenset(range(gateway_count))
     expect(get_alarm(page, WEAK_NAME)).to_contain_text("now unknown")
     flood = (

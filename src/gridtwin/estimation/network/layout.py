@@ -374,7 +374,6 @@ COMPONENT_DTYPE = np.dtype(
         ("has_source", "?"),
         ("has_readings", "?"),
         ("has_unconfirmed_opening", "?"),
-        # The last two are padding in 0.5.0, whose zeros make no bus dead.
         ("has_inexact_zero", "?"),  # A dead voltage reading that a failed input card cannot produce.
         ("restoration_age_us", "<i4"),  # Of the latest recent step of a voltage from dead to live, or NO_AGE_US.
     ],
