@@ -203,13 +203,14 @@ Each was read by a model-run reviewer who had not written it, unless the row say
 | log/test_replication.py, the stalled disk; log/harness.py, compaction/test_lifecycle.py and test_stored_format.py | `queue_bytes` is set to the former limit; `wait_for_stored_cut` is what `wait_for_cut` was | As strict |
 | ingest/test_polling.py | Two whole batches in one read now go to the kernel instead of Python, and four new inputs must not; the outputs' test runs with and without the thread | As strict |
 | telemetry/test_prepared_frames.py, estimation/test_search_cost.py | Spies follow the code, with the same assertions | As strict |
-| archive/test_verified_copies.py, the audit file | Its stub has the node's role, with the same assertions | Not yet checked |
+| archive/test_verified_copies.py, the audit file | Its stub has the node's role, with the same assertions | As strict |
 | topology/test_past_states.py, whatif/test_worker.py, versions/simulation.py | Decoding is always by area; stubs follow the code, and the traced estimator forgets a discarded area | As strict; the simulation stricter |
 | history/test_cluster.py | Failed once on busy cores, when a node removed a directory under `Path.glob`. It uses `glob.glob` with the same pattern. | As strict |
 | verification/test_resources.py | `server_cores` includes compaction (K84): exactly 2.0 instead of 1.75 | Not yet checked |
-| console/test_diagrams.py, the hollow transformer | [Disconnects the substation](bugs/console-diagram-tests-after-reported-dead.md) instead of the transformer, which would be only `reported_dead`, with the same assertions | Not yet checked |
+| console/test_diagrams.py, the hollow transformer | [Disconnects the substation](bugs/console-diagram-tests-after-reported-dead.md) instead of the transformer, which would be only `reported_dead`, with the same assertions | As strict |
 | estimation/test_blackouts.py, the older scans; the expected failure of X701 | Allows no dead bus at all; the expected failure now has the case at a tie | Not yet checked |
 | ingest/test_shares.py, the burst | Failed once on busy cores ([C762](bugs/C762-burst-in-one-group-commit.md)). The case is unchanged, and a second one delays every round. | Not yet checked |
+| console/test_workflow.py, the shared alarm | [Failed once with two groups](bugs/T8-silence-in-two-alarm-groups.md). It first silences one gateway that adjoins all areas, with the same assertions. | Not yet checked |
 
 | Reproduction script | Why it no longer holds as written | Replacement |
 |---|---|---|
