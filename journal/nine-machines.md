@@ -10,6 +10,7 @@ Each was written down before its machines were started.
 | Which faults of one machine leave the longest gaps, and where does their time go? | A killed process keeps its page cache, and takes no other role with it | The same |
 | Does moving the work off a slow machine pay, and what do the other changes gain? | One machine has no slower part | The same |
 | Does the four-hour replay violate P12, now that the versions' age limits it? | It stores over 500 GB | A machine has 22 GB of free disk, so 48 servers with 24 shards; 24 machines for gateways |
+| With all of the round's changes, is p99 at most 400 ms, is no gap over 1 s, and does the gentler limit finish the replay without violating P12? | As above | Both clusters, with 8-core gateway machines for the nine |
 
 Servers are virtual machines whose traffic passes through a tunnel on their own cores, with a round trip of 2.3 to 3.9 ms, and 10 to 14 at p99. *Steal* is the CPU that the
 hypervisor withheld, in cores. It comes and goes within seconds and decides each run's p99, so single runs show only which phase changed.
