@@ -101,3 +101,43 @@ Spreading a lost worker's areas over all others would save about 120 ms of adopt
 | Attempt | Result |
 |---|---|
 | CUBIC instead of these machines' BBR, whose pacing I suspected of delaying bursts | `experiments/burst_latency`, beside the storm, medians of nine pairs: 3.4 against 3.6 ms for 2 kB, 5.7 against 7.9 for 350 kB, 14.8 against 12.9 for 1.5 MB. In a whole run the API nodes retransmitted five times as often. Not changed. |
+
+## The final runs
+
+At `18f21d2c`, alternating with 918fc7be, each with its own placement and gateway library. 45 s each, without the check of accuracy; no run had a violation.
+
+| Machines, seed | `18f21d2c`: p50 / p99; gap, ms | Steal: the three worst servers; the worst other | 918fc7be: the same | Steal |
+|---|---|---|---|---|
+| Set A, 62520 | 408 / **2,348**; **2,642** | 2.4, 1.4, 1.1; 3.7 | 1,008 / 2,000; 1,255 | 4.4, 3.1, 1.4; 2.3 |
+| Set A, 62521 | 400 / **691**; 725 | 4.3, 2.4, 1.4; 1.2 | 810 / 1,691; 1,083 | 3.6, 2.6, 2.3; 1.8 |
+| Set A, 62522 | 869 / **1,850**; **4,271** | 4.5, 3.2, 2.1; 1.7 | 651 / 1,577; 918 | 3.6, 2.8, 0.9; 1.8 |
+| Set A, 62520 again | 677 / **1,400**; **1,514** | 4.5, 3.3, 2.1; 2.3 | 851 / 2,043; 1,075 | 4.3, 3.6, 1.4; 2.7 |
+| Set B, 62524 | 312 / **1,983**; **1,898** | 2.2, 1.1, 0.9; 2.3 | 396 / 779; 540 | 3.0, 0.6, 0.6; 3.4 |
+| Set B, 62524 again | 266 / **619**; 642 | 1.1, 0.7, 0.7; 2.1 | 334 / 763; 615 | 2.2, 1.6, 1.4; 1.5 |
+
+The first three pairs ran beside the second replay, which I took for the cause of the steal. It stayed when those machines were gone, so I asked for another set, B, to see the same code on other hosts.
+
+**The aim of 400 ms in the worst run is missed, and no run met it.** The median fell in five of six pairs, p99 in three, and **the longest gap was worse in five.** Three of those were examined:
+
+- With several slow machines the exclusion moves from one to another, and each move makes slow machines adopt areas. That took 1,309 ms once. Another time a returning slow worker was late and was quarantined too: 2,642 ms.
+- In the 1,898 ms, a worker that had just returned computed for 1,156 ms between condensing and labelling. Each of the other seven had done so once, for 0.8 to 1.2 s, while the cluster started. It was the first
+  run on those machines, as was the one with 2,642 ms, so I suspect a kernel that the warm-up omits and that is compiled at its first use. It was not identified.
+- The 4,271 ms were versions that lacked up to 14% of their values, at the start of that run. Three shards then had their gateways divided, some on slow followers with rounds of 50 ms, and gateway machines flushed over 380 ms apart.
+  Whether the writers' leaving caused it is not known. A follower without gateways looks healthy even on a slow machine.
+
+### The replay
+
+| Code, seed | p99 with; without replay, ms | P12 | Readings/s | Gap, ms | Notes |
+|---|---|---|---|---|---|
+| `56840aaa` with this file's changes, 62510 | 429; 400 | Not violated | 44.9M | 525 | Most shards had finished after 400 s; 1.9 billion readings remained. One sample never showed, and 1.6% of the readings waited over 1 s; neither was examined. |
+| `18f21d2c`, 62511 | 1,159; 877 | **Violated** | 41.2M | 1,431 | Beside set A. The simulator was 1,446 ms late at p99, and hosts were excluded 17 times. The prober had not finished when the machines were released. |
+
+The baseline is only the 20 s before the replay, so the verdict follows the steal of those seconds.
+
+## What stands in the way
+
+1. **Several slow machines.** Every attempt needs all workers, and a slow machine raises each of its hops from 2 ms to between 6 and 9. On set A the merge tree alone took 42 to 104 ms, against 33. Only one host is excluded,
+   since each exclusion gives two workers half as many areas again. An exclusion should not move while the next host is about as slow, and a writer should leave only for hosts that the probes find prompt.
+2. **A run's p99 is its worst second or two,** and a slow machine is noticed after 1 to 2 s. Only work that is done twice in advance would help.
+3. **Slow gateway and client machines count in full,** and clients stay on a slow API node.
+4. **The median is 270 to 300 ms on quiet machines,** for a limit of 175. The last flush is visible 37 ms after it was sent, the solve takes 74 ms with 32 of computing, and delivery 22 to 35.
