@@ -161,6 +161,7 @@ written, so its paths and figures can be out of date. [docs/](../docs/architectu
 | [baseline](baseline.md) | The first measurement of the whole storm |
 | [figures-of-0.2.0](figures-of-0.2.0.md) | The figures with which later notes compare |
 | [figures-before-0.5.0](figures-before-0.5.0.md) | The manual's figures while 0.5.0 was developed, and those of overload and isolation |
+| [figures-of-0.5.0](figures-of-0.5.0.md) | The storm, other loads and `field_pegase` in release 0.5.0 |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | The storm and `field_pegase` with the fixes of 0.6.0, against 0.5.0 |
 | [figures-of-0.4.0](figures-of-0.4.0.md) | The storm as published with 0.4.0, against 0.3.0 |
 | [roofline](roofline.md) | What each stage needs, and what it takes |

@@ -43,3 +43,8 @@ Three more alternating pairs, of 0.5.0 and 9e68dd53, with the seeds 62001 to 620
 | p50, ms | 315; 248; 225 | 246; 234; 227 |
 | p99, ms | 1,641; 416; 351 | 388; 384; 412 |
 | Server cores, without N-1 | 15.4; 15.6; 14.7 | 15.4; 15.4; 15.1 |
+
+## After the speed work
+
+[The manual](../docs/performance.md) has three more pairs, of 0.5.0 and `abdad3b9`, with the seeds 62011 to 62013. `field_pegase` had 0, 4 and 10 violations for 10, 33 and 10, and paid 1.7, 13.0 and 0.6 points of coverage.
+Its two remaining errors (K713) are in both releases with the same seed, so they are the next to trace: `q_flow_mvar` of branch index 118 from 10.5 s with seed 62012, and `cb-11825` from 17.2 s with seed 62013.

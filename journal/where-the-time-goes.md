@@ -33,6 +33,47 @@ The last column is the last worker's excess over the mean, by cause.
 | Store, commit, delivery | 13 | Encoding; two synchronous writes in series (the part, etcd); five hops; a client's decoding |
 | **Total** | **146** | The last three rows are estimates from the kernels' own times, not proofs |
 
+## After the speed work of 0.6.0 (`abdad3b9`)
+
+**The plain storm did not get faster or cheaper:** the two undisturbed pairs with 0.5.0 had a p99 of 359 and 321 ms before and 381 and 331 after, on 14.9 and 13.8 cores before and 14.4 and 13.9 after, N-1 included.
+What changed are the hard cases: [a stalled replica](stalled-disks.md), [a burst of what-ifs](what-if-bursts.md), [a replay](admission-control.md), [a blackout](bugs/X501-blackout-shown-late.md) and [memory](node-breaker-memory.md).
+Single pairs on the quiet machine, as p50 / p99 in ms:
+
+| Load, seed | Before | After |
+|---|---|---|
+| The storm with TLS, 62007, traced | 572 / 2,212 (`9e68dd53`) | 381 / 1,136 (`e60f5057`) |
+| `storm_poisson.toml`, 62010 | 338 / 1,400 (0.5.0) | 328 / 572 (`af351297`) |
+| `reconnect.toml`, 62009: p99 without and with the replay; its rate | 277, 4,019; 10.0M/s (0.5.0, host wait 19 s) | 277, 341; 7.3M/s (`af351297`, 1 s) |
+
+Halfway, three traced pairs of the plain storm (seeds 62004 to 62006) gave 2,257 / 7,827 (host wait 425 s), 243 / 566 and 256 / 534 for `9e68dd53`, and 256 / 518, 239 / 469 and 264 / 931 for `e60f5057`.
+
+Seed 62014, traced, on another machine, whose host withheld 0.6 cores: p50 223 and p99 392 ms, or 1.5 and 2.7 times the limit. The tracer takes about 0.25 cores of the log nodes, and took 0.65 in the tables below this one.
+
+| Phase | Half | 90% | Last | Last, at p99 | Computing | Sending | Searching | Queued | Blocked | The last one's excess |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Lag, and the request | 133 | 134 | 135 | 166 | | | | | | |
+| Frames and loading | 169 | 175 | 176 | 252 | 20 | 1 | 2 | 5 | 18 | CPU time 3, blocked 3 |
+| Condensing | 185 | 187 | 188 | 278 | 8 | 0 | 1 | 2 | 7 | queued 2 |
+| Merge tree | 200 | 201 | 202 | 298 | 7 | 0 | 1 | 1 | 6 | CPU time 1, queued 1 |
+| Labels | 224 | 228 | 230 | 339 | 19 | 1 | 1 | 2 | 3 | queued 4, CPU time 2 |
+| Store | 241 | 245 | 246 | 359 | 7 | 0 | 1 | 1 | 6 | late start 5 |
+| Commit | | | 262 | 382 | | | | | | |
+| Clients | 275 | 282 | 284 | 424 | | | | | | |
+
+| Samples, mean ms | Total | As-of | Lag | Request | Frames | Condense | Tree | Labels | Store | Commit | Delivery | A later version |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 40 to 60% | 222 | -40 | 77 | 6 | 71 | 13 | 13 | 29 | 15 | 19 | 16 | 2 |
+| 90 to 99% | 334 | -36 | 78 | 7 | 123 | 24 | 20 | 46 | 25 | 23 | 20 | 3 |
+| Slowest 1% | 452 | -22 | 76 | 3 | 143 | 28 | 21 | 34 | 31 | 33 | 23 | 82 |
+
+### What stands in the way
+
+1. **The median leaves 50 ms for the tail,** and the tail is 110. Half of the median is the wait for [the last flush](last-flush.md), which the workload fixes.
+2. **Slow versions wait for cores, in every phase.** In the six slowest, workers were queued for 45 to 143 ms, against 16 at the median, while no synchronous write took over 29 ms. Servers and simulator use 23 of 32 cores, in bursts.
+3. **The log nodes' CPU time is system calls and messages,** about 3.2 of 6.6 cores, so [halving the kernels](log-kernels.md) did not show. Twelve cores need fewer calls for each batch, or fewer entries.
+4. **A shared disk near its limit still stalls versions:** the storm writes 300 MB/s as before, and a version still has two rounds of syncs in series.
+5. **[Searches](search-capacity.md) have a flat profile,** so they became only 13% cheaper.
+
 ## With the bug fixes of 0.6.0, before its speed work (`9e68dd53`)
 
 Seeds 62001 to 62003, without the checks of accuracy, at host waits of 12, 3 and 9 s: **p50 246, 234 and 227 ms, and p99 388, 384 and 412, on 15.4, 15.4 and 15.1 cores** without N-1.
